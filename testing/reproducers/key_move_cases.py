@@ -6,7 +6,15 @@ import subprocess
 
 from harness import Proxy, require_promise, run_cases, wait_until
 from key_move_support import (
-    LAYOUT, LEFTOVER_SQL, Writers, list_states, open_device, read_rows, require_failure, start_move, start_shards,
+    LAYOUT,
+    LEFTOVER_SQL,
+    Writers,
+    list_states,
+    open_device,
+    read_rows,
+    require_failure,
+    start_move,
+    start_shards,
 )
 from release_support import LastReleaseDevice
 

@@ -53,7 +53,9 @@ pub async fn compile_application(
     let catalog = compilation.catalog.context("the application was refused")?;
     let layout_sql = match std::fs::read_to_string(app_directory.join(LAYOUT_FILE)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => String::new(),
-        result => create_layout_sql(&result.with_context(|| format!("cannot read {LAYOUT_FILE}"))?)?,
+        result => {
+            create_layout_sql(&result.with_context(|| format!("cannot read {LAYOUT_FILE}"))?)?
+        }
     };
     Ok(Application { catalog, access: compilation.access, layout_sql })
 }

@@ -42,14 +42,18 @@ impl ShardArguments {
         &self,
         command: impl AsyncFn(DatabaseArguments) -> anyhow::Result<T>,
     ) -> Vec<anyhow::Result<T>> {
-        let shards = self.database_urls.iter().map(|url| DatabaseArguments { database_url: url.clone() });
+        let shards =
+            self.database_urls.iter().map(|url| DatabaseArguments { database_url: url.clone() });
         join_all(shards.map(|shard| command(shard))).await
     }
 }
 
 /// Returns the values of the shards that succeeded, with their indexes, and an error for the others. With
 /// several shards, that is `summary` and a line for each.
-pub fn split_results<T>(results: Vec<anyhow::Result<T>>, summary: &str) -> (Vec<(usize, T)>, anyhow::Result<()>) {
+pub fn split_results<T>(
+    results: Vec<anyhow::Result<T>>,
+    summary: &str,
+) -> (Vec<(usize, T)>, anyhow::Result<()>) {
     let (shard_count, mut values, mut failures) = (results.len(), Vec::new(), String::new());
     for (shard_index, result) in results.into_iter().enumerate() {
         match result {
@@ -58,7 +62,10 @@ pub fn split_results<T>(results: Vec<anyhow::Result<T>>, summary: &str) -> (Vec<
             Err(error) => failures += &format!("\n  shard {shard_index}: {error:#}"),
         }
     }
-    (values, if failures.is_empty() { Ok(()) } else { Err(anyhow::anyhow!("{summary}:{failures}")) })
+    (
+        values,
+        if failures.is_empty() { Ok(()) } else { Err(anyhow::anyhow!("{summary}:{failures}")) },
+    )
 }
 
 pub const PARTIAL_CHANGE: &str = "the command has run on every shard except these, so run it again";

@@ -120,7 +120,11 @@ fn create_record(session: &Session, is_connected: bool, age_max: Duration) -> Op
         session_id: session.id.cast_signed(),
         is_connected,
         contact_at: activity.contact_at,
-        protocol_version: if session.history.has_protocol_version_4() { PROTOCOL_VERSION } else { 3 },
+        protocol_version: if session.history.has_protocol_version_4() {
+            PROTOCOL_VERSION
+        } else {
+            3
+        },
         catalog_id,
         lag_ms: (now - activity.acknowledged_at).as_millis() as u64,
         last_sequences,
@@ -140,7 +144,8 @@ pub(crate) async fn record_devices(node: &Node, age_max: Duration) -> Result<(),
     let stream_lag_ms = node.database.get_statistics().stream_lag.as_millis() as u64;
     let sessions = node.sessions.list_sessions();
     let open = sessions.iter().filter_map(|session| create_record(session, true, age_max));
-    let open = Vec::from_iter(open.map(|own| DeviceRecord { lag_ms: own.lag_ms + stream_lag_ms, ..own }));
+    let open =
+        Vec::from_iter(open.map(|own| DeviceRecord { lag_ms: own.lag_ms + stream_lag_ms, ..own }));
     for batch in open.chunks(BATCH_SIZE_MAX) {
         write_records(node, batch).await?;
     }

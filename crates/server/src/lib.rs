@@ -60,5 +60,8 @@ pub use lifecycle::run;
 pub use operations::*;
 pub use registry::NodeStatus;
 pub use requests::{SessionReport, SubscriptionReport};
-pub use shards::{LAYOUT_FILE, MoveOptions, ShardKey, assign_shard_key, cancel_key_move, create_layout_sql, fence_shard_key, list_shard_keys, move_shard_key, purge_shard_key};
+pub use shards::{
+    LAYOUT_FILE, MoveOptions, ShardKey, assign_shard_key, cancel_key_move, create_layout_sql,
+    fence_shard_key, list_shard_keys, move_shard_key, purge_shard_key,
+};
 pub use watchdog::{NodeThread, StepHook};

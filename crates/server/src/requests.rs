@@ -108,8 +108,8 @@ async fn answer_request(node: Arc<Node>, verifications: Arc<Semaphore>, id: Uuid
             verify_views(&node, &query_names).await.map(|report| serde_json::json!(report))
         }
         Ok(Request::RecordDevices) => {
- record_devices(&node, Duration::ZERO).await.map(|()| serde_json::Value::Null)
-}
+            record_devices(&node, Duration::ZERO).await.map(|()| serde_json::Value::Null)
+        }
         Err(error) => Err(ServerError::Operation(format!("unknown request: {error}"))),
     };
     let reply = serde_json::json!(result.map_err(|error| error.to_string())).to_string();

@@ -45,28 +45,40 @@ struct Deployment {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(
-        arguments.shards.database_urls.len() == 1 || !arguments.print_sql && !arguments.print_subscriber_sql,
+        arguments.shards.database_urls.len() == 1
+            || !arguments.print_sql && !arguments.print_subscriber_sql,
         "a script is for one shard, so give one --database-url"
     );
-    let results = arguments.shards.run_on_shards(async |shard| prepare_deployment(&arguments, shard).await).await;
-    let (deployments, result) = split_results(results, "nothing is deployed, because of these shards");
+    let results = arguments
+        .shards
+        .run_on_shards(async |shard| prepare_deployment(&arguments, shard).await)
+        .await;
+    let (deployments, result) =
+        split_results(results, "nothing is deployed, because of these shards");
     result?;
     let mut deployments = Vec::from_iter(deployments.into_iter().map(|(_, own)| own));
-    let descriptions = Vec::from_iter(deployments.iter().map(|own| describe_catalog(&own.application.catalog)));
+    let descriptions =
+        Vec::from_iter(deployments.iter().map(|own| describe_catalog(&own.application.catalog)));
     if let Some(index) = descriptions.iter().position(|own| *own != descriptions[0]) {
-        bail!("nothing is deployed, because the schemas of shards 0 and {index} give different catalogs");
+        bail!(
+            "nothing is deployed, because the schemas of shards 0 and {index} give different catalogs"
+        );
     }
     if arguments.print_sql || arguments.print_subscriber_sql {
         let sql = create_script(&arguments, &mut deployments[0]).await?;
         return Ok(std::io::stdout().write_all(sql.as_bytes())?);
     }
-    let results = join_all(deployments.iter_mut().map(|own| apply_deployment(&arguments, own))).await;
+    let results =
+        join_all(deployments.iter_mut().map(|own| apply_deployment(&arguments, own))).await;
     split_results(results, PARTIAL_CHANGE).1?;
     println!("deployed {}", descriptions[0]);
     Ok(())
 }
 
-async fn prepare_deployment(arguments: &Arguments, shard: DatabaseArguments) -> anyhow::Result<Deployment> {
+async fn prepare_deployment(
+    arguments: &Arguments,
+    shard: DatabaseArguments,
+) -> anyhow::Result<Deployment> {
     let client = shard.connect().await?;
     let application = compile_application(&client, &arguments.app_directory).await?;
     let Application { catalog, access, .. } = &application;
@@ -77,22 +89,38 @@ async fn prepare_deployment(arguments: &Arguments, shard: DatabaseArguments) -> 
     Ok(Deployment { client, application, decisions })
 }
 
-async fn create_script(arguments: &Arguments, deployment: &mut Deployment) -> anyhow::Result<String> {
-    let Deployment { client, application: Application { catalog, access, layout_sql }, decisions } = deployment;
+async fn create_script(
+    arguments: &Arguments,
+    deployment: &mut Deployment,
+) -> anyhow::Result<String> {
+    let Deployment { client, application: Application { catalog, access, layout_sql }, decisions } =
+        deployment;
     if arguments.print_subscriber_sql {
         return Ok(muster_postgres::create_subscriber_sql(client).await?);
     }
     muster_postgres::check_subscribers(client, &arguments.prepared_publications).await?;
-    Ok(muster_postgres::create_deployment_sql(client, catalog, access, decisions).await? + layout_sql)
+    Ok(muster_postgres::create_deployment_sql(client, catalog, access, decisions).await?
+        + layout_sql)
 }
 
-async fn apply_deployment(arguments: &Arguments, deployment: &mut Deployment) -> anyhow::Result<()> {
-    let Deployment { client, application: Application { catalog, access, layout_sql }, decisions } = deployment;
-    muster_postgres::migrate_with_subscribers(client, &arguments.prepared_publications, Some(catalog)).await?;
+async fn apply_deployment(
+    arguments: &Arguments,
+    deployment: &mut Deployment,
+) -> anyhow::Result<()> {
+    let Deployment { client, application: Application { catalog, access, layout_sql }, decisions } =
+        deployment;
+    muster_postgres::migrate_with_subscribers(
+        client,
+        &arguments.prepared_publications,
+        Some(catalog),
+    )
+    .await?;
     muster_postgres::deploy_with_decisions(client, catalog, access, decisions).await?;
     client.batch_execute(layout_sql).await.map_err(muster_postgres::Error::from)?;
     // A backup from before the first node's start has no other mark that dates its rows.
-    if let Err(error) = client.batch_execute("SET lock_timeout = '1s'; SELECT muster.mark_clock()").await {
+    if let Err(error) =
+        client.batch_execute("SET lock_timeout = '1s'; SELECT muster.mark_clock()").await
+    {
         tracing::debug!(%error, "cannot mark the clock");
     }
     Ok(())

@@ -64,7 +64,8 @@ impl Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (subject, shard_key) = (arguments.subject.as_deref(), arguments.shard_key.as_deref());
     let results = arguments.shards.run_on_shards(async |shard| {
-        Ok(muster_server::list_devices(&shard.connect_deployed().await?, subject, shard_key).await?)
+        Ok(muster_server::list_devices(&shard.connect_deployed().await?, subject, shard_key)
+            .await?)
     });
     let (reports, result) = split_results(results.await, PARTIAL_REPORT);
     if reports.is_empty() {
@@ -73,7 +74,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut devices = Vec::new();
     for (shard_index, report) in reports {
         for (url, error) in report.node_errors {
-            eprintln!("warning: the devices of {url} are missing or listed as disconnected: {error}");
+            eprintln!(
+                "warning: the devices of {url} are missing or listed as disconnected: {error}"
+            );
         }
         let listed = report.devices.into_iter().filter(|device| arguments.is_listed(device));
         devices.extend(listed.map(|device| ListedDevice { shard_index, device }));
@@ -83,7 +86,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn write_devices(output: &mut dyn Write, devices: &[ListedDevice]) -> io::Result<()> {
-    writeln!(output, "SUBJECT\tDEVICE\tSHARD\tSTATE\tLAST CONTACT\tLAG\tPROTOCOL\tCATALOG\tPENDING\tBLOCKED BY")?;
+    writeln!(
+        output,
+        "SUBJECT\tDEVICE\tSHARD\tSTATE\tLAST CONTACT\tLAG\tPROTOCOL\tCATALOG\tPENDING\tBLOCKED BY"
+    )?;
     devices.iter().try_for_each(|ListedDevice { shard_index, device }| {
         let state = match (device.is_revoked, device.is_connected) {
             (true, _) => "revoked",

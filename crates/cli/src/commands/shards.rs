@@ -49,8 +49,17 @@ enum Action {
 }
 
 impl MoveArguments {
-    fn create_options<'a>(&'a self, urls: &'a [String], report_progress: &'a (dyn Fn(&str, &str) + Sync)) -> MoveOptions<'a> {
-        MoveOptions { urls, key: &self.key, retry_timeout: Duration::from_secs(self.retry_s), report_progress }
+    fn create_options<'a>(
+        &'a self,
+        urls: &'a [String],
+        report_progress: &'a (dyn Fn(&str, &str) + Sync),
+    ) -> MoveOptions<'a> {
+        MoveOptions {
+            urls,
+            key: &self.key,
+            retry_timeout: Duration::from_secs(self.retry_s),
+            report_progress,
+        }
     }
 }
 
@@ -59,22 +68,29 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let last_line = Mutex::new(None::<(String, Instant)>);
     let report_progress = |step: &str, details: &str| {
         let mut last_line = last_line.lock().unwrap();
-        if last_line.as_ref().is_none_or(|(own, time)| own != step || time.elapsed() >= PROGRESS_INTERVAL) {
+        if last_line
+            .as_ref()
+            .is_none_or(|(own, time)| own != step || time.elapsed() >= PROGRESS_INTERVAL)
+        {
             *last_line = Some((step.to_owned(), Instant::now()));
             let _ = writeln!(std::io::stderr(), "{step} {details}");
         }
     };
     match &arguments.action {
         Action::Move { arguments, shard } => {
-            muster_server::move_shard_key(arguments.create_options(urls, &report_progress), *shard).await?;
+            muster_server::move_shard_key(arguments.create_options(urls, &report_progress), *shard)
+                .await?;
             println!("shard {shard} serves key {:?}", arguments.key);
         }
         Action::Cancel(arguments) => {
-            muster_server::cancel_key_move(arguments.create_options(urls, &report_progress)).await?;
+            muster_server::cancel_key_move(arguments.create_options(urls, &report_progress))
+                .await?;
             println!("cancelled the move of key {:?}", arguments.key);
         }
         Action::Purge(arguments) => {
-            let row_count = muster_server::purge_shard_key(arguments.create_options(urls, &report_progress)).await?;
+            let row_count =
+                muster_server::purge_shard_key(arguments.create_options(urls, &report_progress))
+                    .await?;
             println!("deleted {row_count} former rows of key {:?}", arguments.key);
         }
         Action::List(output) => {
@@ -82,11 +98,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 writeln!(output, "KEY\tSHARD\tDEVICES\tSTATE")?;
                 keys.iter().try_for_each(|key| {
                     let state = match (key.move_state.as_deref(), key.is_fenced) {
-    (Some("finished"), _) => "moved away, not purged".to_owned(),
-    (Some(state), _) => format!("moving: {state}"),
-    (None, true) => "fenced".to_owned(),
-    (None, false) => "served".to_owned(),
-};
+                        (Some("finished"), _) => "moved away, not purged".to_owned(),
+                        (Some(state), _) => format!("moving: {state}"),
+                        (None, true) => "fenced".to_owned(),
+                        (None, false) => "served".to_owned(),
+                    };
                     writeln!(
                         output,
                         "{}\t{}\t{}\t{state}",

@@ -67,5 +67,8 @@ pub async fn list_devices(
     let node_errors = replies.into_iter().filter_map(|own| Some((own.url, own.result.err()?)));
     let rows = client.query(DEVICES_SQL, &[&asked_at, &subject, &shard_key]).await?;
     let devices = rows.iter().map(|row| row.try_get(0).map(|Json(device)| device));
-    Ok(FleetReport { devices: devices.collect::<Result<_, _>>()?, node_errors: node_errors.collect() })
+    Ok(FleetReport {
+        devices: devices.collect::<Result<_, _>>()?,
+        node_errors: node_errors.collect(),
+    })
 }

@@ -92,7 +92,10 @@ async fn share_database_ids(clients: &[Client]) -> Result<(), ServerError> {
 }
 
 /// Gives `target` the revocations of every shard: it may be newer than some of them.
-pub(super) async fn copy_revocations(clients: &[Client], target: &Client) -> Result<(), ServerError> {
+pub(super) async fn copy_revocations(
+    clients: &[Client],
+    target: &Client,
+) -> Result<(), ServerError> {
     for client in clients {
         let sql = "SELECT to_jsonb(ARRAY(SELECT own FROM muster.revocations AS own))";
         let rows: serde_json::Value = client.query_one(sql, &[]).await?.get(0);
@@ -149,14 +152,24 @@ pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerErr
     let mut keys = read_keys(&clients).await?;
     for (shard_index, client) in clients.iter().enumerate() {
         // A shard that is not upgraded yet has no moves.
-        if client.query_opt("SELECT WHERE to_regclass('muster.key_moves') IS NULL", &[]).await?.is_some() {
+        if client
+            .query_opt("SELECT WHERE to_regclass('muster.key_moves') IS NULL", &[])
+            .await?
+            .is_some()
+        {
             continue;
         }
         for row in client.query("SELECT shard_key, state FROM muster.key_moves", &[]).await? {
             let (key, move_state) = (row.get(0), row.get(1));
             match keys.iter_mut().find(|own| own.key == key && own.shard_index == shard_index) {
                 Some(own) => own.move_state = move_state,
-                None => keys.push(ShardKey { key, shard_index, is_fenced: true, device_count: 0, move_state }),
+                None => keys.push(ShardKey {
+                    key,
+                    shard_index,
+                    is_fenced: true,
+                    device_count: 0,
+                    move_state,
+                }),
             }
         }
     }
@@ -219,12 +232,22 @@ pub(super) fn get_shard(clients: &[Client], shard_index: usize) -> Result<&Clien
 }
 
 /// The highest generation of `key` on each shard, or 0.
-pub(super) async fn read_generations(clients: &[Client], key: &str) -> Result<Vec<i64>, ServerError> {
-    try_join_all(clients.iter().map(async |own| Ok(own.query_one(GENERATION_SQL, &[&key]).await?.get(0)))).await
+pub(super) async fn read_generations(
+    clients: &[Client],
+    key: &str,
+) -> Result<Vec<i64>, ServerError> {
+    try_join_all(
+        clients.iter().map(async |own| Ok(own.query_one(GENERATION_SQL, &[&key]).await?.get(0))),
+    )
+    .await
 }
 
 /// Gives `target` what it needs before it serves `key`, apart from the key's rows and devices.
-pub(super) async fn prepare_target(clients: &[Client], target: &Client, key: &str) -> Result<(), ServerError> {
+pub(super) async fn prepare_target(
+    clients: &[Client],
+    target: &Client,
+    key: &str,
+) -> Result<(), ServerError> {
     require_distinct_ids(clients).await?;
     share_database_ids(clients).await?;
     copy_revocations(clients, target).await?;
@@ -241,7 +264,11 @@ pub(super) async fn prepare_target(clients: &[Client], target: &Client, key: &st
 }
 
 /// Makes `target` serve `key`, and returns a generation above `generation_max`.
-pub(super) async fn insert_key(target: &Client, key: &str, generation_max: i64) -> Result<i64, ServerError> {
+pub(super) async fn insert_key(
+    target: &Client,
+    key: &str,
+    generation_max: i64,
+) -> Result<i64, ServerError> {
     // The clock keeps the generation above those that a restore of the last shard has lost.
     let sql = "INSERT INTO muster.shard_keys
         VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())))

@@ -150,12 +150,15 @@ impl Table {
     /// Of the foreign keys that have `column`, the one with the fewest columns.
     fn find_reference(&self, column: &str) -> Result<ForeignKey, ServerError> {
         let references = self.foreign_keys.iter();
-        let mut references =
-            Vec::from_iter(references.filter(|own| own.columns.iter().any(|pair| pair.0 == column)));
+        let mut references = Vec::from_iter(
+            references.filter(|own| own.columns.iter().any(|pair| pair.0 == column)),
+        );
         references.sort_by_key(|own| own.columns.len());
         let problem = match references[..] {
             [] => "no validated foreign key",
-            [first, second, ..] if first.columns.len() == second.columns.len() => "two foreign keys",
+            [first, second, ..] if first.columns.len() == second.columns.len() => {
+                "two foreign keys"
+            }
             [first, ..] => return Ok(first.clone()),
         };
         Err(create_layout_error(format!("{}.{column} is in {problem}, expected one", self.name)))
@@ -171,7 +174,12 @@ pub(super) struct Layout {
 
 impl Layout {
     /// With `is_complete`, fails unless `content` declares every table of the shard.
-    pub async fn load(client: &Client, content: &str, key: &str, is_complete: bool) -> Result<Self, ServerError> {
+    pub async fn load(
+        client: &Client,
+        content: &str,
+        key: &str,
+        is_complete: bool,
+    ) -> Result<Self, ServerError> {
         let declarations = Declarations::parse(content)?;
         let mut tables = BTreeMap::new();
         for row in client.query(include_str!("tables.sql"), &[]).await? {
@@ -183,8 +191,9 @@ impl Layout {
             let row = client.query_one(sql, &[&table, &column]).await?;
             Ok::<(String, String), ServerError>((row.get(0), row.get(1)))
         };
-        let create_missing_error =
-            |name: &str| create_layout_error(format!("{name} does not exist, or is a partition or no table"));
+        let create_missing_error = |name: &str| {
+            create_layout_error(format!("{name} does not exist, or is a partition or no table"))
+        };
         let paths = (declarations.key.iter().map(|pair| (pair, false)))
             .chain(declarations.reference.iter().map(|pair| (pair, true)));
         for ((name, column), is_reference) in paths {
@@ -265,7 +274,8 @@ fn sort_tables(tables: &BTreeMap<String, Table>) -> Result<Vec<Table>, ServerErr
         let (mut ancestor, mut depth) = (table, 0);
         while let Some(name) = ancestor.get_parent_name() {
             let parent = tables.get(name).filter(|own| own.key_path.is_some());
-            let parent = parent.filter(|own| depth < tables.len() && (own.is_shared || !ancestor.is_shared));
+            let parent =
+                parent.filter(|own| depth < tables.len() && (own.is_shared || !ancestor.is_shared));
             ancestor = parent.ok_or_else(|| {
                 create_layout_error(format!("{} does not reach the key through {name}", table.name))
             })?;

@@ -5,8 +5,8 @@ mod layout;
 mod moves;
 mod ownership;
 
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use arc_swap::ArcSwap;
@@ -34,8 +34,7 @@ use crate::session::{SessionTable, lock};
 /// name is this prefix and the key.
 const FENCE_PREFIX: &str = "shard key ";
 /// The generation of the key `$1`, which is 0 in the schema of an earlier version.
-const GENERATION_SQL: &str =
-    "SELECT coalesce(max((to_jsonb(own) -> 'generation')::bigint), 0)
+const GENERATION_SQL: &str = "SELECT coalesce(max((to_jsonb(own) -> 'generation')::bigint), 0)
     FROM muster.shard_keys AS own WHERE shard_key = $1";
 /// While a key may be about to change its shard, its devices wait for the next poll.
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -99,7 +98,9 @@ impl Shard {
             ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs";
         // Another shard may not be upgraded yet.
         let sql = &match self.is_own {
-            true => format!("{sql} UNION SELECT epoch FROM muster.moved_epochs), EXISTS (TABLE muster.key_copies)"),
+            true => format!(
+                "{sql} UNION SELECT epoch FROM muster.moved_epochs), EXISTS (TABLE muster.key_copies)"
+            ),
             false => format!("{sql}), false"),
         };
         let (rows, urls) =
@@ -118,8 +119,8 @@ impl Shard {
             receipt_key,
             restored_at_us,
             has_takeovers: rows[0].get(4),
- epochs: rows[0].get(5),
- is_move_target: rows[0].get(6),
+            epochs: rows[0].get(5),
+            is_move_target: rows[0].get(6),
         }));
         Ok(())
     }
@@ -141,7 +142,14 @@ impl Shards {
     /// A URL in `urls` may lead to the own shard, at the cost of one more statement per takeover.
     pub fn new(own_url: &str, urls: &[String]) -> Self {
         let others = urls.iter().filter(|url| *url != own_url).map(|url| Shard::new(url));
-        Self { own: Shard { is_own: true, ..Shard::new(own_url) }, others: others.collect(), takeovers: Mutex::default(), takeovers_epoch: None.into(), fenced_at: None.into(), fence: Notify::new() }
+        Self {
+            own: Shard { is_own: true, ..Shard::new(own_url) },
+            others: others.collect(),
+            takeovers: Mutex::default(),
+            takeovers_epoch: None.into(),
+            fenced_at: None.into(),
+            fence: Notify::new(),
+        }
     }
 
     /// Polls each shard by itself, so that one that is down delays no other.
@@ -254,30 +262,30 @@ impl Shards {
     /// Runs before the views get `event`, so no session of a fenced key sees what follows the fence,
     /// such as the deletion of the key's rows. A reset may have skipped the fence of any key.
     pub fn close_fenced_sessions(&self, sessions: &SessionTable, event: &StreamEvent) {
-    let close_sessions = |key: Option<&str>| {
-        for session in sessions.list_sessions() {
-            if key.is_none() || session.shard_key.as_deref() == key {
-                let error = create_error(ErrorCode::Unavailable, "the shard key may have moved");
-                session.close(error.into());
-            }
-        }
-    };
-    match event {
-        StreamEvent::Reset(_) => close_sessions(None),
-        StreamEvent::Transaction(transaction) => {
-            for change in &transaction.changes {
-                if let Change::Invalidate(table) = change
-                    && &*table.schema == "muster"
-                    && let Some(key) = table.name.strip_prefix(FENCE_PREFIX)
-                {
-                    close_sessions(Some(key));
- *lock(&self.fenced_at) = Some(Instant::now());
- self.fence.notify_waiters();
+        let close_sessions = |key: Option<&str>| {
+            for session in sessions.list_sessions() {
+                if key.is_none() || session.shard_key.as_deref() == key {
+                    let error =
+                        create_error(ErrorCode::Unavailable, "the shard key may have moved");
+                    session.close(error.into());
                 }
             }
+        };
+        match event {
+            StreamEvent::Reset(_) => close_sessions(None),
+            StreamEvent::Transaction(transaction) => {
+                for change in &transaction.changes {
+                    if let Change::Invalidate(table) = change
+                        && &*table.schema == "muster"
+                        && let Some(key) = table.name.strip_prefix(FENCE_PREFIX)
+                    {
+                        close_sessions(Some(key));
+                        *lock(&self.fenced_at) = Some(Instant::now());
+                        self.fence.notify_waiters();
+                    }
+                }
+            }
+            StreamEvent::Resume(_) | StreamEvent::Interrupted => {}
         }
-        StreamEvent::Resume(_) | StreamEvent::Interrupted => {}
     }
-}
-
 }

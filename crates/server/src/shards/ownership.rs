@@ -131,7 +131,9 @@ impl Shards {
     /// Adds the devices that `shard` has taken from this one since the last call.
     pub(super) async fn read_takeovers(&self, shard: &Shard) -> Result<(), ServerError> {
         let database_id = self.own.state.load().database_id;
- if database_id.is_none() || !shard.state.load().has_takeovers { return Ok(()); }
+        if database_id.is_none() || !shard.state.load().has_takeovers {
+            return Ok(());
+        }
         // After a failure, another server with another clock may answer.
         let read_at = lock(&shard.takeovers_read_at).take();
         let parameters = [(&database_id as _, Type::UUID), (&read_at as _, Type::TIMESTAMPTZ)];

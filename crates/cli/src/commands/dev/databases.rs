@@ -70,7 +70,8 @@ pub async fn deploy_to_shards(
     let mut clients = Vec::new();
     for url in database_urls {
         let mut client = muster_postgres::connect(url).await?;
-        let Application { catalog, access, layout_sql } = compile_application(&client, app_directory).await?;
+        let Application { catalog, access, layout_sql } =
+            compile_application(&client, app_directory).await?;
         let decisions =
             DecisionArguments::retire_all().make_decisions(&client, &catalog, &access).await?;
         muster_postgres::deploy_with_decisions(&mut client, &catalog, &access, &decisions).await?;

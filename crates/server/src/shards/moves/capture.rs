@@ -28,7 +28,11 @@ fn format_constraint_name(key: &str) -> String {
 }
 
 /// Runs `sql` in one transaction. A wait for a table's lock blocks the table's other users, so each attempt is short.
-async fn change_table(client: &Client, sql: &str, progress: Progress<'_>) -> Result<(), ServerError> {
+async fn change_table(
+    client: &Client,
+    sql: &str,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
     loop {
         match client.batch_execute(&format!("SET LOCAL lock_timeout = '200ms'; {sql}")).await {
             Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
@@ -42,7 +46,8 @@ async fn change_table(client: &Client, sql: &str, progress: Progress<'_>) -> Res
 
 /// `muster.is_checking_trigger` knows the function's name. Its settings make the text of a key exact.
 fn create_trigger_sql(layout: &Layout, table: &Table, move_id: i64, number: usize) -> String {
-    let table_index = layout.iter_moved_tables().position(|own| own.name == table.name).unwrap_or(0);
+    let table_index =
+        layout.iter_moved_tables().position(|own| own.name == table.name).unwrap_or(0);
     let is_parent = layout.tables.iter().any(|own| own.get_parent_name() == Some(&table.name));
     let body = format!(
         "BEGIN
@@ -58,7 +63,8 @@ fn create_trigger_sql(layout: &Layout, table: &Table, move_id: i64, number: usiz
         table.format_key_texts("OLD"),
         table.format_key_texts("NEW"),
     );
-    let (function, trigger) = (format!("muster.record_move_{move_id:016x}_{number}"), format_trigger_name(move_id));
+    let (function, trigger) =
+        (format!("muster.record_move_{move_id:016x}_{number}"), format_trigger_name(move_id));
     format!(
         "CREATE OR REPLACE FUNCTION {function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
          SET search_path FROM CURRENT SET row_security = off SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS {};
@@ -73,11 +79,17 @@ fn create_trigger_sql(layout: &Layout, table: &Table, move_id: i64, number: usiz
 
 /// After it, every change of a row of the key is in `muster.moved_rows`. Parents come first, so that no row
 /// gets the key while its children are written unrecorded.
-pub(super) async fn create_triggers(client: &Client, layout: &Layout, move_id: i64, progress: Progress<'_>) -> Result<(), ServerError> {
+pub(super) async fn create_triggers(
+    client: &Client,
+    layout: &Layout,
+    move_id: i64,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
     let sql = "SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = $2 AND tgenabled = 'A'";
     for (number, table) in layout.tables.iter().filter(|own| own.key_path.is_some()).enumerate() {
         if client.query_opt(sql, &[&table.name, &format_trigger_name(move_id)]).await?.is_none() {
-            change_table(client, &create_trigger_sql(layout, table, move_id, number), progress).await?;
+            change_table(client, &create_trigger_sql(layout, table, move_id, number), progress)
+                .await?;
         }
     }
     // A writer with an older snapshot now gets a serialization failure.
@@ -86,7 +98,11 @@ pub(super) async fn create_triggers(client: &Client, layout: &Layout, move_id: i
 }
 
 /// Each table has its own transaction, so none stays locked during the wait for another.
-pub(super) async fn drop_triggers(client: &Client, move_id: i64, progress: Progress<'_>) -> Result<(), ServerError> {
+pub(super) async fn drop_triggers(
+    client: &Client,
+    move_id: i64,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
     let sql = "SELECT format('DROP FUNCTION %s CASCADE', oid::regprocedure) FROM pg_proc
         WHERE pronamespace = 'muster'::regnamespace AND starts_with(proname, $1)";
     for row in client.query(sql, &[&format!("record_move_{move_id:016x}_")]).await? {
@@ -96,12 +112,20 @@ pub(super) async fn drop_triggers(client: &Client, move_id: i64, progress: Progr
     Ok(())
 }
 
-pub(super) async fn read_schema_version(client: &Client, move_id: i64) -> Result<String, ServerError> {
+pub(super) async fn read_schema_version(
+    client: &Client,
+    move_id: i64,
+) -> Result<String, ServerError> {
     Ok(client.query_one(SCHEMA_VERSION_SQL, &[&format_trigger_name(move_id)]).await?.get(0))
 }
 
 /// Keeps a writer that has missed the move from inserting rows of `key`. The other tables' foreign keys do that for them.
-pub(super) async fn add_constraints(client: &Client, layout: &Layout, key: &str, progress: Progress<'_>) -> Result<(), ServerError> {
+pub(super) async fn add_constraints(
+    client: &Client,
+    layout: &Layout,
+    key: &str,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
     let name = format_constraint_name(key);
     for table in layout.iter_moved_tables() {
         if let Some(KeyPath::Column(column)) = &table.key_path {
@@ -115,8 +139,13 @@ pub(super) async fn add_constraints(client: &Client, layout: &Layout, key: &str,
     Ok(())
 }
 
-pub(super) async fn drop_constraints(client: &Client, key: &str, progress: Progress<'_>) -> Result<(), ServerError> {
-    let sql = "SELECT format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I', conrelid::regclass, conname)
+pub(super) async fn drop_constraints(
+    client: &Client,
+    key: &str,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
+    let sql =
+        "SELECT format('ALTER TABLE %s DROP CONSTRAINT IF EXISTS %I', conrelid::regclass, conname)
         FROM pg_constraint WHERE conname = $1 AND coninhcount = 0";
     for row in client.query(sql, &[&format_constraint_name(key)]).await? {
         change_table(client, row.get(0), progress).await?;

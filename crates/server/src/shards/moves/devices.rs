@@ -62,18 +62,29 @@ const TABLES: [(&str, &str, &str); 7] = [
 ];
 
 /// Must follow the fence of `key`, in its transaction.
-pub(super) async fn release_devices(source: &Client, move_id: i64, key: &str) -> Result<(), ServerError> {
+pub(super) async fn release_devices(
+    source: &Client,
+    move_id: i64,
+    key: &str,
+) -> Result<(), ServerError> {
     source.execute(RELEASE_SQL, &[&move_id, &key]).await?;
     Ok(())
 }
 
 /// `target` must be in a transaction. Its row locks keep the devices' streams as they are on the source.
-pub(super) async fn acquire_devices(source: &Client, target: &Client, move_id: i64, key: &str) -> Result<(), ServerError> {
+pub(super) async fn acquire_devices(
+    source: &Client,
+    target: &Client,
+    move_id: i64,
+    key: &str,
+) -> Result<(), ServerError> {
     let sql = "SELECT coalesce(json_agg(own), '[]')::text, (SELECT id FROM muster.database_ids WHERE is_own)
         FROM muster.moved_devices AS own WHERE move_id = $1";
     let row = source.query_one(sql, &[&move_id]).await?;
-    let rows = target.query(ACQUIRE_SQL, &[&row.get::<_, &str>(0), &key, &row.get::<_, Uuid>(1)]).await?;
-    let (subjects, ids): (Vec<&str>, Vec<Uuid>) = rows.iter().map(|row| (row.get::<_, &str>(0), row.get::<_, Uuid>(1))).unzip();
+    let rows =
+        target.query(ACQUIRE_SQL, &[&row.get::<_, &str>(0), &key, &row.get::<_, Uuid>(1)]).await?;
+    let (subjects, ids): (Vec<&str>, Vec<Uuid>) =
+        rows.iter().map(|row| (row.get::<_, &str>(0), row.get::<_, Uuid>(1))).unzip();
     try_join_all(TABLES.map(async |(table, rows, conflict_action)| {
         let sql = format!(
             "SELECT json_agg(own)::text FROM {rows} AS own WHERE (subject, device_id) IN (SELECT * FROM unnest($1::text[], $2::uuid[]))"

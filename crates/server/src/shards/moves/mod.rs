@@ -15,7 +15,8 @@ use uuid::Uuid;
 
 use self::rows::{Copier, CopyPosition};
 use super::keys::{
-    copy_restored_epochs, copy_revocations, finish_assignment, get_shard, insert_key, lock_key, mark_fenced, prepare_target, read_generations,
+    copy_restored_epochs, copy_revocations, finish_assignment, get_shard, insert_key, lock_key,
+    mark_fenced, prepare_target, read_generations,
 };
 use super::layout::{LAYOUT_FILE, Layout};
 use crate::ServerError;
@@ -28,7 +29,8 @@ const SESSION_SQL: &str = "
     SET lc_monetary = 'C'; SET xmloption = content;
     SELECT set_config('search_path', concat_ws(', ', string_agg(quote_ident(name), ', '), 'pg_temp'), false) FROM unnest(current_schemas(false)) AS name";
 /// The key's writers queue behind the first timeout, which is below that of a push. The last frees them if the command hangs.
-const BEGIN_SWITCH_SQL: &str = "BEGIN; SET LOCAL lock_timeout = '400ms'; SET LOCAL idle_in_transaction_session_timeout = '5s'";
+const BEGIN_SWITCH_SQL: &str =
+    "BEGIN; SET LOCAL lock_timeout = '400ms'; SET LOCAL idle_in_transaction_session_timeout = '5s'";
 /// With more changed rows, the switch is put off, because the writers would wait for their copy.
 const SWITCH_ROW_COUNT_MAX: i64 = 2000;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -73,7 +75,9 @@ async fn list_moves(clients: &[Client], key: &str) -> Result<Vec<KeyMove>, Serve
     let ids = futures_util::future::try_join_all(clients.iter().map(read_database_id)).await?;
     let mut moves = Vec::new();
     for (source_index, client) in clients.iter().enumerate() {
-        let row = client.query_opt("SELECT * FROM muster.key_moves WHERE shard_key = $1", &[&key]).await?;
+        let row = client
+            .query_opt("SELECT * FROM muster.key_moves WHERE shard_key = $1", &[&key])
+            .await?;
         moves.extend(row.map(|row| KeyMove {
             id: row.get("id"),
             source_index,
@@ -86,12 +90,18 @@ async fn list_moves(clients: &[Client], key: &str) -> Result<Vec<KeyMove>, Serve
     Ok(moves)
 }
 
-async fn find_unfinished_move(clients: &[Client], key: &str) -> Result<Option<KeyMove>, ServerError> {
+async fn find_unfinished_move(
+    clients: &[Client],
+    key: &str,
+) -> Result<Option<KeyMove>, ServerError> {
     Ok(list_moves(clients, key).await?.into_iter().find(|own| own.state != "finished"))
 }
 
 async fn has_key(client: &Client, key: &str) -> Result<bool, ServerError> {
-    Ok(client.query_opt("SELECT FROM muster.shard_keys WHERE shard_key = $1", &[&key]).await?.is_some())
+    Ok(client
+        .query_opt("SELECT FROM muster.shard_keys WHERE shard_key = $1", &[&key])
+        .await?
+        .is_some())
 }
 
 impl MoveOptions<'_> {
@@ -112,11 +122,17 @@ impl MoveOptions<'_> {
                 command(&clients).await
             };
             let error = match result.await {
-                Err(error) if error.is_transient() || has_code(&error, &SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT) => error,
+                Err(error)
+                    if error.is_transient()
+                        || has_code(&error, &SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT) =>
+                {
+                    error
+                }
                 result => return result,
             };
             // An attempt that has run for so long has made progress.
-            failed_at = failed_at.filter(|_| started_at.is_none_or(|own| own.elapsed() < self.retry_timeout));
+            failed_at = failed_at
+                .filter(|_| started_at.is_none_or(|own| own.elapsed() < self.retry_timeout));
             if failed_at.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
                 return Err(error);
             }
@@ -128,7 +144,10 @@ impl MoveOptions<'_> {
 
 /// Makes the shard `target_index` serve the key with all its rows, or continues an interrupted call. The source keeps the
 /// rows, and refuses their changes.
-pub async fn move_shard_key(options: MoveOptions<'_>, target_index: usize) -> Result<(), ServerError> {
+pub async fn move_shard_key(
+    options: MoveOptions<'_>,
+    target_index: usize,
+) -> Result<(), ServerError> {
     let (key, progress) = (options.key, options.report_progress);
     let run_move = async |clients: &[Client]| {
         let target = get_shard(clients, target_index)?;
@@ -148,11 +167,14 @@ pub async fn move_shard_key(options: MoveOptions<'_>, target_index: usize) -> Re
         }
         let mut switched_at = None;
         if own.state == "copying" {
-            let (round_id, started_at) = copy_and_switch(clients, &own, target, key, progress).await?;
+            let (round_id, started_at) =
+                copy_and_switch(clients, &own, target, key, progress).await?;
             (own.round_id, switched_at) = (Some(round_id), Some(started_at));
         } else {
             // The interrupted command may not have waited for the standbys.
-            source.execute("UPDATE muster.key_moves SET state = state WHERE id = $1", &[&own.id]).await?;
+            source
+                .execute("UPDATE muster.key_moves SET state = state WHERE id = $1", &[&own.id])
+                .await?;
         }
         let generation = serve_key(source, target, &own, key, generation_max).await?;
         if let Some(time) = switched_at {
@@ -169,7 +191,12 @@ pub async fn move_shard_key(options: MoveOptions<'_>, target_index: usize) -> Re
 }
 
 /// Records a move on the shard that serves `key`, unless that is the target. It fails before that if the move cannot succeed.
-async fn begin_move(clients: &[Client], key: &str, target_index: usize, generations: &[i64]) -> Result<(), ServerError> {
+async fn begin_move(
+    clients: &[Client],
+    key: &str,
+    target_index: usize,
+    generations: &[i64],
+) -> Result<(), ServerError> {
     let mut owners = Vec::new();
     for (index, client) in clients.iter().enumerate() {
         if has_key(client, key).await? {
@@ -192,50 +219,82 @@ async fn begin_move(clients: &[Client], key: &str, target_index: usize, generati
         )));
     }
     let Some(row) = source.query_opt("SELECT content FROM muster.shard_layouts", &[]).await? else {
-        return Err(create_error(format!("no {LAYOUT_FILE} is deployed on shard {source_index}; add it to the application, and deploy that")));
+        return Err(create_error(format!(
+            "no {LAYOUT_FILE} is deployed on shard {source_index}; add it to the application, and deploy that"
+        )));
     };
     load_layouts(source, target, row.get(0), key).await?;
     target.batch_execute("SET LOCAL session_replication_role = replica; SELECT").await?;
-    let sql = "INSERT INTO muster.key_moves (id, shard_key, target_id, layout) VALUES ($1, $2, $3, $4)";
+    let sql =
+        "INSERT INTO muster.key_moves (id, shard_key, target_id, layout) VALUES ($1, $2, $3, $4)";
     let (id, target_id) = (rand::random_range(0..i64::MAX), read_database_id(target).await?);
     source.execute(sql, &[&id, &key, &target_id, &row.get::<_, &str>(0)]).await?;
     Ok(())
 }
 
 /// Fails unless the target has the source's catalogs, and the same columns in each table that is copied or compared.
-async fn load_layouts(source: &Client, target: &Client, content: &str, key: &str) -> Result<[Layout; 2], ServerError> {
+async fn load_layouts(
+    source: &Client,
+    target: &Client,
+    content: &str,
+    key: &str,
+) -> Result<[Layout; 2], ServerError> {
     let sql = "SELECT ARRAY(SELECT encode(id, 'hex') FROM muster.catalogs WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment)";
     let newest_id = source.query_one(sql, &[]).await?.get::<_, Vec<String>>(0).pop();
     let target_ids: Vec<String> = target.query_one(sql, &[]).await?.get(0);
     if let Some(id) = newest_id.filter(|id| !target_ids.contains(id)) {
         return Err(create_error(format!("the target lacks the catalog {id}; deploy it there")));
     }
-    let (layout, target_layout) = tokio::try_join!(Layout::load(source, content, key, true), Layout::load(target, content, key, false))?;
+    let (layout, target_layout) = tokio::try_join!(
+        Layout::load(source, content, key, true),
+        Layout::load(target, content, key, false)
+    )?;
     for table in layout.tables.iter().filter(|own| own.is_moved() || own.is_shared) {
         let other = target_layout.find_table(&table.name);
-        if other.is_none_or(|own| own.columns != table.columns || own.primary_key != table.primary_key) {
-            return Err(create_error(format!("{} has other columns or another primary key on the target", table.name)));
+        if other
+            .is_none_or(|own| own.columns != table.columns || own.primary_key != table.primary_key)
+        {
+            return Err(create_error(format!(
+                "{} has other columns or another primary key on the target",
+                table.name
+            )));
         }
     }
     Ok([layout, target_layout])
 }
 
 /// Deletes the target's copy of `key`, unless it serves that or it is the copy of the move `kept_id`.
-async fn delete_copy(target: &Client, key: &str, kept_id: Option<i64>, progress: Progress<'_>) -> Result<(), ServerError> {
-    let sql = "SELECT layout FROM muster.key_copies WHERE shard_key = $1 AND move_id IS DISTINCT FROM $2";
+async fn delete_copy(
+    target: &Client,
+    key: &str,
+    kept_id: Option<i64>,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
+    let sql =
+        "SELECT layout FROM muster.key_copies WHERE shard_key = $1 AND move_id IS DISTINCT FROM $2";
     let Some(row) = target.query_opt(sql, &[&key, &kept_id]).await? else { return Ok(()) };
     if !has_key(target, key).await? {
-        rows::delete_rows(target, &Layout::load(target, row.get(0), key, false).await?, progress).await?;
+        rows::delete_rows(target, &Layout::load(target, row.get(0), key, false).await?, progress)
+            .await?;
     }
     target.execute("DELETE FROM muster.key_copies WHERE shard_key = $1", &[&key]).await?;
     Ok(())
 }
 
-async fn open_copy(target: &Client, layout: &Layout, own: &KeyMove, key: &str, progress: Progress<'_>) -> Result<CopyPosition, ServerError> {
+async fn open_copy(
+    target: &Client,
+    layout: &Layout,
+    own: &KeyMove,
+    key: &str,
+    progress: Progress<'_>,
+) -> Result<CopyPosition, ServerError> {
     delete_copy(target, key, Some(own.id), progress).await?;
     let sql = "SELECT table_index, last_key FROM muster.key_copies WHERE shard_key = $1";
     if let Some(row) = target.query_opt(sql, &[&key]).await? {
-        return Ok(CopyPosition { table_index: row.get::<_, i32>(0) as usize, last_key: row.get(1) });
+        return Ok(CopyPosition {
+            table_index: row.get::<_, i32>(0) as usize,
+            last_key: row.get(1),
+        });
     }
     if let Some(name) = rows::find_table_with_rows(target, layout).await? {
         return Err(create_error(format!(
@@ -263,7 +322,8 @@ async fn copy_and_switch(
     capture::create_triggers(source, &layout, own.id, progress).await?;
     let schema_version = capture::read_schema_version(source, own.id).await?;
     let [layout, target_layout] = &load_layouts(source, target, &own.layout, key).await?;
-    let mut copier = Copier { source, target, layout, target_layout, move_id: own.id, position, progress };
+    let mut copier =
+        Copier { source, target, layout, target_layout, move_id: own.id, position, progress };
     copier.copy_tables().await?;
     let row_count = copier.compare_tables().await?;
     progress("compared", &format!("{row_count} rows"));
@@ -278,7 +338,10 @@ async fn copy_and_switch(
         match freeze_key(&copier, key, &schema_version, round_id).await {
             Ok(true) => return Ok((round_id, started_at)),
             Err(error) if !has_code(&error, &SqlState::LOCK_NOT_AVAILABLE) => return Err(error),
-            _ => tokio::try_join!(source.batch_execute("ROLLBACK"), target.batch_execute("ROLLBACK"))?,
+            _ => tokio::try_join!(
+                source.batch_execute("ROLLBACK"),
+                target.batch_execute("ROLLBACK")
+            )?,
         };
         progress("waiting", "for a transaction that writes rows of the key");
         tokio::time::sleep(RETRY_DELAY).await;
@@ -292,7 +355,12 @@ async fn has_many_changes(source: &Client, move_id: i64) -> Result<bool, ServerE
 
 /// Stops the key's writers, copies their last changes, and makes the source refuse further ones. Unless
 /// it returns true, transactions may be open.
-async fn freeze_key(copier: &Copier<'_>, key: &str, schema_version: &str, round_id: i64) -> Result<bool, ServerError> {
+async fn freeze_key(
+    copier: &Copier<'_>,
+    key: &str,
+    schema_version: &str,
+    round_id: i64,
+) -> Result<bool, ServerError> {
     let &Copier { source, target, move_id, .. } = copier;
     // A push that waits for this lock can hold its device's row until its own timeout.
     source.batch_execute(&format!("{BEGIN_SWITCH_SQL}; SELECT pg_advisory_xact_lock({move_id}); SET LOCAL lock_timeout = '1s'")).await?;
@@ -316,8 +384,15 @@ async fn freeze_key(copier: &Copier<'_>, key: &str, schema_version: &str, round_
 }
 
 /// Gives the target the frozen key and its devices in one transaction, unless it has them. Returns the key's generation.
-async fn serve_key(source: &Client, target: &Client, own: &KeyMove, key: &str, generation_max: i64) -> Result<i64, ServerError> {
-    let sql = "UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $1 RETURNING generation";
+async fn serve_key(
+    source: &Client,
+    target: &Client,
+    own: &KeyMove,
+    key: &str,
+    generation_max: i64,
+) -> Result<i64, ServerError> {
+    let sql =
+        "UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $1 RETURNING generation";
     if let Some(row) = target.query_opt(sql, &[&key]).await? {
         return Ok(row.get(0));
     }
@@ -343,12 +418,21 @@ pub async fn cancel_key_move(options: MoveOptions<'_>) -> Result<(), ServerError
             let source = &clients[own.source_index];
             if own.state == "switched" {
                 let target = own.target_index.map(|index| &clients[index]);
-                let target = target.ok_or_else(|| create_error("the target may serve the key, and its URL is missing".into()))?;
+                let target = target.ok_or_else(|| {
+                    create_error("the target may serve the key, and its URL is missing".into())
+                })?;
                 if has_key(target, key).await? || !has_key(source, key).await? {
-                    return Err(create_error(format!("the key {key:?} has moved already; repeat the move to finish it")));
+                    return Err(create_error(format!(
+                        "the key {key:?} has moved already; repeat the move to finish it"
+                    )));
                 }
                 // The target can no longer take the key, even after a failover.
-                target.execute("UPDATE muster.key_copies SET round_id = NULL WHERE move_id = $1", &[&own.id]).await?;
+                target
+                    .execute(
+                        "UPDATE muster.key_copies SET round_id = NULL WHERE move_id = $1",
+                        &[&own.id],
+                    )
+                    .await?;
             }
             let sql = "WITH key AS (UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $2 AND $3)
                 UPDATE muster.key_moves SET state = 'cancelled' WHERE id = $1";
@@ -358,8 +442,12 @@ pub async fn cancel_key_move(options: MoveOptions<'_>) -> Result<(), ServerError
         for client in clients {
             delete_copy(client, key, None, progress).await?;
         }
-        let Some(own) = own else { return Err(create_error(format!("no move of the key {key:?} is in progress"))) };
-        clients[own.source_index].execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own.id]).await?;
+        let Some(own) = own else {
+            return Err(create_error(format!("no move of the key {key:?} is in progress")));
+        };
+        clients[own.source_index]
+            .execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own.id])
+            .await?;
         Ok(())
     };
     options.run_with_retries(run_cancellation).await
@@ -374,7 +462,10 @@ pub async fn purge_shard_key(options: MoveOptions<'_>) -> Result<u64, ServerErro
         for own in list_moves(clients, key).await?.iter().filter(|own| own.state == "finished") {
             let source = &clients[own.source_index];
             if generations.iter().all(|&generation| generation <= generations[own.source_index]) {
-                return Err(create_error(format!("no other shard has the key {key:?}, so shard {} may have its only rows", own.source_index)));
+                return Err(create_error(format!(
+                    "no other shard has the key {key:?}, so shard {} may have its only rows",
+                    own.source_index
+                )));
             }
             let layout = Layout::load(source, &own.layout, key, false).await?;
             rows::check_unreferenced(source, &layout).await?;
@@ -389,11 +480,19 @@ pub async fn purge_shard_key(options: MoveOptions<'_>) -> Result<u64, ServerErro
 }
 
 /// Lets `target` accept the writes of `key` again after an earlier move. Fails during a move.
-pub(super) async fn release_moved_key(clients: &[Client], target: &Client, key: &str) -> Result<(), ServerError> {
+pub(super) async fn release_moved_key(
+    clients: &[Client],
+    target: &Client,
+    key: &str,
+) -> Result<(), ServerError> {
     if find_unfinished_move(clients, key).await?.is_some() {
-        return Err(create_error(format!("the key {key:?} is moving; finish the move or cancel it")));
+        return Err(create_error(format!(
+            "the key {key:?} is moving; finish the move or cancel it"
+        )));
     }
-    if let Some(row) = target.query_opt("SELECT id FROM muster.key_moves WHERE shard_key = $1", &[&key]).await? {
+    if let Some(row) =
+        target.query_opt("SELECT id FROM muster.key_moves WHERE shard_key = $1", &[&key]).await?
+    {
         capture::drop_triggers(target, row.get(0), &|_, _| {}).await?;
         target.execute("DELETE FROM muster.key_moves WHERE shard_key = $1", &[&key]).await?;
     }

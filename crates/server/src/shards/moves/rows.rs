@@ -38,14 +38,19 @@ pub(super) struct CopyPosition {
 fn format_range(table: &Table, start: Option<&RowKey>, end: Option<&RowKey>) -> String {
     let bounds = [(">", start), ("<=", end)].map(|(operator, key)| {
         let Some(key) = key else { return "true".to_owned() };
-        let values = table.format_key_casts(|index| quote_literal(key.get(index).map_or("", |own| own)));
+        let values =
+            table.format_key_casts(|index| quote_literal(key.get(index).map_or("", |own| own)));
         format!("({}) {operator} ({values})", table.format_primary_key())
     });
     bounds.join(" AND ")
 }
 
 /// The end of the range after `start`, or `None` if that is the last.
-async fn find_range_end(client: &Client, table: &Table, start: Option<&RowKey>) -> Result<Option<RowKey>, ServerError> {
+async fn find_range_end(
+    client: &Client,
+    table: &Table,
+    start: Option<&RowKey>,
+) -> Result<Option<RowKey>, ServerError> {
     if table.primary_key.is_empty() {
         return Ok(None);
     }
@@ -63,7 +68,9 @@ async fn find_range_end(client: &Client, table: &Table, start: Option<&RowKey>) 
 /// Lets the shard's change streams catch up, which also carry the other keys.
 async fn wait_for_streams(client: &Client) -> Result<(), ServerError> {
     let started_at = Instant::now();
-    while started_at.elapsed() < STREAM_WAIT_TIMEOUT && client.query_typed_opt(STREAM_LAG_SQL, &[]).await?.is_some() {
+    while started_at.elapsed() < STREAM_WAIT_TIMEOUT
+        && client.query_typed_opt(STREAM_LAG_SQL, &[]).await?.is_some()
+    {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     Ok(())
@@ -75,15 +82,26 @@ fn list_written_columns(table: &Table) -> String {
 }
 
 /// Deletes the rows of the key, children first. Returns their number.
-pub(super) async fn delete_rows(client: &Client, layout: &Layout, progress: Progress<'_>) -> Result<u64, ServerError> {
+pub(super) async fn delete_rows(
+    client: &Client,
+    layout: &Layout,
+    progress: Progress<'_>,
+) -> Result<u64, ServerError> {
     let mut row_count = 0;
     for table in layout.iter_moved_tables().rev() {
         let mut start = None;
         loop {
             let end = find_range_end(client, table, start.as_ref()).await?;
-            let sql = format!("{BEGIN_WRITING_SQL}; SET LOCAL muster.deleted_key = {}", layout.key_literal);
+            let sql = format!(
+                "{BEGIN_WRITING_SQL}; SET LOCAL muster.deleted_key = {}",
+                layout.key_literal
+            );
             client.batch_execute(&sql).await?;
-            let sql = create_deletion_sql(layout, table, &format_range(table, start.as_ref(), end.as_ref()));
+            let sql = create_deletion_sql(
+                layout,
+                table,
+                &format_range(table, start.as_ref(), end.as_ref()),
+            );
             row_count += client.execute(&sql, &[]).await?;
             client.batch_execute("COMMIT").await?;
             progress("deleting", &format!("{}: {row_count} rows in all", table.name));
@@ -104,10 +122,17 @@ fn create_deletion_sql(layout: &Layout, table: &Table, condition: &str) -> Strin
 }
 
 /// Fails if a row of another key, or of a table that stays, refers to a row of the key.
-pub(super) async fn check_unreferenced(client: &Client, layout: &Layout) -> Result<(), ServerError> {
+pub(super) async fn check_unreferenced(
+    client: &Client,
+    layout: &Layout,
+) -> Result<(), ServerError> {
     for table in &layout.tables {
         for reference in &table.foreign_keys {
-            let Some(parent) = layout.find_table(&reference.table_name).filter(|own| own.is_moved()) else { continue };
+            let Some(parent) =
+                layout.find_table(&reference.table_name).filter(|own| own.is_moved())
+            else {
+                continue;
+            };
             let sql = format!(
                 "SELECT {}::text FROM {} AS own JOIN {} AS referenced ON {} WHERE {} AND ({} AND {}) IS NOT TRUE LIMIT 1",
                 table.format_key_texts("own"),
@@ -121,7 +146,9 @@ pub(super) async fn check_unreferenced(client: &Client, layout: &Layout) -> Resu
             if let Some(row) = client.query_typed_opt(&sql, &[]).await? {
                 return Err(ServerError::Operation(format!(
                     "the row {} of {} has not moved, and refers by {} to a row that has; change or delete it",
-                    row.get::<_, &str>(0), table.name, reference.name
+                    row.get::<_, &str>(0),
+                    table.name,
+                    reference.name
                 )));
             }
         }
@@ -130,10 +157,17 @@ pub(super) async fn check_unreferenced(client: &Client, layout: &Layout) -> Resu
 }
 
 /// The name of a table in which the shard has rows of the key.
-pub(super) async fn find_table_with_rows<'a>(client: &Client, layout: &'a Layout) -> Result<Option<&'a str>, ServerError> {
-    for table in layout.iter_moved_tables().filter(|own| !layout.find_parent(own).is_some_and(Table::is_moved)) {
+pub(super) async fn find_table_with_rows<'a>(
+    client: &Client,
+    layout: &'a Layout,
+) -> Result<Option<&'a str>, ServerError> {
+    for table in layout
+        .iter_moved_tables()
+        .filter(|own| !layout.find_parent(own).is_some_and(Table::is_moved))
+    {
         let membership = layout.format_membership(table, "own");
-        let sql = format!("SELECT FROM {} AS own WHERE {membership} LIMIT 1", table.format_relation());
+        let sql =
+            format!("SELECT FROM {} AS own WHERE {membership} LIMIT 1", table.format_relation());
         if client.query_typed_opt(&sql, &[]).await?.is_some() {
             return Ok(Some(&table.name));
         }
@@ -161,14 +195,25 @@ impl Copier<'_> {
             self.begin_round().await?;
             let start = self.position.last_key.take();
             let end = find_range_end(self.source, table, start.as_ref()).await?;
-            row_count += self.copy_rows(table, &format_range(table, start.as_ref(), end.as_ref())).await?;
+            row_count +=
+                self.copy_rows(table, &format_range(table, start.as_ref(), end.as_ref())).await?;
             let number = self.position.table_index + 1;
-            self.position = CopyPosition { table_index: number - usize::from(end.is_some()), last_key: end };
-            let sql = "UPDATE muster.key_copies SET table_index = $2, last_key = $3 WHERE move_id = $1";
+            self.position =
+                CopyPosition { table_index: number - usize::from(end.is_some()), last_key: end };
+            let sql =
+                "UPDATE muster.key_copies SET table_index = $2, last_key = $3 WHERE move_id = $1";
             let table_index = self.position.table_index as i32;
-            self.target.execute(sql, &[&self.move_id, &table_index, &self.position.last_key]).await?;
+            self.target
+                .execute(sql, &[&self.move_id, &table_index, &self.position.last_key])
+                .await?;
             self.commit_round().await?;
-            (self.progress)("copying", &format!("{} (table {number} of {table_count}): {row_count} rows in all", table.name));
+            (self.progress)(
+                "copying",
+                &format!(
+                    "{} (table {number} of {table_count}): {row_count} rows in all",
+                    table.name
+                ),
+            );
         }
         Ok(())
     }
@@ -181,7 +226,9 @@ impl Copier<'_> {
             loop {
                 self.begin_round().await?;
                 let end = find_range_end(self.source, table, start.as_ref()).await?;
-                let count = self.compare_rows(table, &format_range(table, start.as_ref(), end.as_ref())).await?;
+                let count = self
+                    .compare_rows(table, &format_range(table, start.as_ref(), end.as_ref()))
+                    .await?;
                 self.commit_round().await?;
                 row_count += if table.is_shared { 0 } else { count };
                 (self.progress)("comparing", &format!("{}: {row_count} rows in all", table.name));
@@ -235,33 +282,43 @@ impl Copier<'_> {
             Some((table, condition))
         }));
         // All deletions come first, because a unique value can pass from one row to another.
-        let deletions = changes.iter().rev().map(|(table, own)| create_deletion_sql(self.layout, table, own));
+        let deletions =
+            changes.iter().rev().map(|(table, own)| create_deletion_sql(self.layout, table, own));
         self.target.batch_execute(&Vec::from_iter(deletions).join(";")).await?;
         for (table, condition) in &changes {
             self.copy_rows(table, condition).await?;
         }
         if *table_index >= self.layout.iter_moved_tables().count() {
-            let comparisons = changes.iter().map(|(table, condition)| self.compare_rows(table, condition));
+            let comparisons =
+                changes.iter().map(|(table, condition)| self.compare_rows(table, condition));
             futures_util::future::try_join_all(comparisons).await?;
         }
         Ok(())
     }
 
     async fn copy_rows(&self, table: &Table, condition: &str) -> Result<u64, ServerError> {
-        let (columns, membership) = (list_written_columns(table), self.layout.format_membership(table, "own"));
+        let (columns, membership) =
+            (list_written_columns(table), self.layout.format_membership(table, "own"));
         let reading_sql = format!(
             "COPY (SELECT {columns} FROM {} AS own WHERE {condition} AND {membership}) TO STDOUT",
             table.format_relation()
         );
         let writing_sql = format!("COPY {} ({columns}) FROM STDIN", table.name);
-        let (rows, sink) = tokio::try_join!(self.source.copy_out(&reading_sql), self.target.copy_in(&writing_sql))?;
+        let (rows, sink) = tokio::try_join!(
+            self.source.copy_out(&reading_sql),
+            self.target.copy_in(&writing_sql)
+        )?;
         let mut sink = pin!(sink);
         sink.send_all(&mut pin!(rows)).await?;
         sink.finish().await.map_err(|error| match error.as_db_error() {
-            Some(cause) if cause.code().code().starts_with("23") => ServerError::Operation(format!(
-                "the target refuses a row of {}: {}. {}",
-                table.name, cause.message(), cause.detail().unwrap_or_default()
-            )),
+            Some(cause) if cause.code().code().starts_with("23") => {
+                ServerError::Operation(format!(
+                    "the target refuses a row of {}: {}. {}",
+                    table.name,
+                    cause.message(),
+                    cause.detail().unwrap_or_default()
+                ))
+            }
             _ => error.into(),
         })
     }
@@ -285,19 +342,26 @@ impl Copier<'_> {
             let row = client.query_typed_one(&sql, &[]).await?;
             Ok::<(i64, String, Option<String>), ServerError>((row.get(0), row.get(1), row.get(2)))
         };
-        let source_problem = "CASE WHEN state.is_member IS NULL THEN ' reaches no shard key' END".to_owned();
+        let source_problem =
+            "CASE WHEN state.is_member IS NULL THEN ' reaches no shard key' END".to_owned();
         let (expected, actual) = tokio::try_join!(
             read_summary(self.source, source_problem),
             read_summary(self.target, self.format_target_problem(table))
         )?;
         let problem = match expected.2.or(actual.2) {
             Some(problem) => format!("{problem}; correct that and repeat the move, or cancel it"),
-            None if (expected.0, &expected.1) == (actual.0, &actual.1) => return Ok(actual.0 as u64),
+            None if (expected.0, &expected.1) == (actual.0, &actual.1) => {
+                return Ok(actual.0 as u64);
+            }
             None => format!(
                 "the shards differ in a range with {} rows on the source and {} on the target; {}",
                 expected.0,
                 actual.0,
-                if table.is_shared { "make them equal and repeat the move" } else { "cancel the move and begin it again" }
+                if table.is_shared {
+                    "make them equal and repeat the move"
+                } else {
+                    "cancel the move and begin it again"
+                }
             ),
         };
         Err(ServerError::Operation(format!("{}: {problem}", table.name)))
@@ -311,7 +375,9 @@ impl Copier<'_> {
         };
         let references = table.foreign_keys.iter().map(|reference| {
             let parent = layout.find_table(&reference.table_name);
-            let membership = parent.filter(|own| own.is_moved()).map(|own| layout.format_membership(own, "referenced"));
+            let membership = parent
+                .filter(|own| own.is_moved())
+                .map(|own| layout.format_membership(own, "referenced"));
             let condition = format!(
                 "{} AND (SELECT {} FROM {} AS referenced WHERE {}) IS NOT TRUE",
                 reference.format_presence("own"),
@@ -319,7 +385,13 @@ impl Copier<'_> {
                 parent.map_or(reference.table_name.clone(), Table::format_relation),
                 reference.format_join("own", "referenced"),
             );
-            (condition, format!(" refers by {} to a row that has another key or that the target lacks", reference.name))
+            (
+                condition,
+                format!(
+                    " refers by {} to a row that has another key or that the target lacks",
+                    reference.name
+                ),
+            )
         });
         let sequences = table.sequences.iter().map(|sequence| {
             let (name, end) = (&sequence.name, sequence.end);
@@ -333,7 +405,9 @@ impl Copier<'_> {
             );
             (format!("own.{} BETWEEN {range}", sequence.column), problem)
         });
-        let cases = references.chain(sequences).map(|(condition, text)| format!(" WHEN {condition} THEN {}", quote_literal(&text)));
+        let cases = references
+            .chain(sequences)
+            .map(|(condition, text)| format!(" WHEN {condition} THEN {}", quote_literal(&text)));
         format!("CASE WHEN state.is_member IS NOT TRUE THEN NULL{} END", String::from_iter(cases))
     }
 }
