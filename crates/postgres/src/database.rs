@@ -111,6 +111,7 @@ impl Database {
             &scheduler,
             primary.clone(),
             stream.get_handle(),
+            deployments.catalogs.subscribe(),
             &options,
             key_count_max,
         );
@@ -157,6 +158,11 @@ impl Database {
     /// Sets the node's part of the shard's connections. Call it periodically.
     pub fn set_shard_size(&self, shard: ShardSize) {
         self.inner.scheduler.set_shard_size(shard);
+    }
+
+    /// Sets the number of connected devices, for which push connections are kept ready.
+    pub fn set_device_count(&self, count: usize) {
+        self.inner.pusher.set_device_count(count);
     }
 
     /// Chooses the runtime that does the I/O of the connections for reads. Only the first call counts.

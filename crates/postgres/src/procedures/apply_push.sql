@@ -12,7 +12,7 @@
 --   needs_serializable         the next write is from a lost history or in doubt
 --   behind, previous_behind    the push leaves a gap in this or the previous stream
 --   restore_not_declared       the push is a replay, and no restore is declared
--- `commits_alone` has an element for each of `examined_ids`.
+-- `commits_alone` has an element for each of `examined_ids`. If one of those is exclusive, `has_application_code` asks for a reset of the session.
 --
 -- If the first write must wait, the error has the constraint name `muster_wait`, and the reason as its message.
 CREATE OR REPLACE FUNCTION muster.apply_push(
@@ -20,7 +20,8 @@ CREATE OR REPLACE FUNCTION muster.apply_push(
     first_sequence bigint, loss_time bigint, claims text, lock_keys bigint[],
     mutation_ids bigint[], argument_offsets integer[], arguments text[], checks text[],
     dependent_indexes integer[], dependency_stream_ids uuid[], dependency_sequences bigint[], bases jsonb, diagnoses jsonb,
-    OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[])
+    OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[],
+    OUT has_application_code boolean)
 -- With row_security off, a policy that applies to this role is an error and never filters rows.
 LANGUAGE plpgsql SET search_path FROM CURRENT SET row_security = off AS $$
 DECLARE
@@ -31,9 +32,8 @@ DECLARE
     lock_timeout interval := nullif(current_setting('lock_timeout'), '0');
     -- Per element of `examined_ids`.
     states jsonb[];
-    -- These are read for the first write that can run the application's code.
-    has_application_code boolean := false;
     code_version text;
+    has_claims boolean := false;
     -- Of the present write.
     mutation_id bigint;
     write_checks jsonb;
@@ -60,6 +60,7 @@ DECLARE
     doubts jsonb;
     is_in_doubt boolean;
 BEGIN
+    has_application_code := false;
     IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
         RAISE cannot_connect_now USING MESSAGE = 'the database was restored from a dump';
     END IF;
@@ -106,6 +107,7 @@ BEGIN
                 END IF;
                 examined_ids := examined_ids || mutation_id;
                 commits_alone := commits_alone || (state ? 'commits_alone');
+                has_application_code := has_application_code OR state -> 'is_exclusive' = 'true';
                 states := states || state;
                 state_number := cardinality(states);
             END IF;
@@ -116,8 +118,8 @@ BEGIN
                 OR is_exclusive AND (write_checks ?| '{recorded_claims,recorded_arguments,first_claims}') IS TRUE;
             EXIT WHEN is_alone AND index > 1;
             IF is_exclusive THEN
-                IF NOT has_application_code THEN
-                    has_application_code := true;
+                IF NOT has_claims THEN
+                    has_claims := true;
                     PERFORM muster.check_column_version(), set_config('search_path', state ->> 'search_path', true),
                             muster.set_claims(coalesce(write_checks ->> 'first_claims', claims), false);
                 END IF;
@@ -249,7 +251,8 @@ END $$;
 CREATE OR REPLACE PROCEDURE muster.push_writes(
     text, uuid, uuid, uuid, bigint, bigint, bigint, text, bigint[], bigint[], integer[], text[], text[], integer[], uuid[], bigint[],
     jsonb, jsonb, is_serializable boolean,
-    OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[])
+    OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[],
+    OUT has_application_code boolean)
 LANGUAGE plpgsql AS $$
 BEGIN
     -- The write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where
@@ -264,7 +267,21 @@ BEGIN
         SET LOCAL max_parallel_workers_per_gather = 0;
         SET LOCAL jit = off;
     END IF;
-    SELECT * INTO status, decided_sequence, examined_ids, commits_alone
+    SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code
     FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18);
     COMMIT;
+END $$;
+
+-- Fills the caches that muster.apply_push uses, for as many of `mutation_ids` as it can in a quarter of a second. It has
+-- the same search_path, on which cached plans depend.
+CREATE OR REPLACE FUNCTION muster.warm_session(mutation_ids bigint[]) RETURNS void
+LANGUAGE plpgsql SET search_path FROM CURRENT SET row_security = off AS $$
+DECLARE
+    mutation_id bigint;
+BEGIN
+    PERFORM muster.apply_push('', NULL, NULL, NULL, NULL, 1, NULL, '', '{}', '{}', '{}', '{}', '{}', '{}', '{}', '{}', NULL, NULL);
+    FOREACH mutation_id IN ARRAY mutation_ids LOOP
+        EXIT WHEN clock_timestamp() > statement_timestamp() + interval '250 ms';
+        PERFORM muster.get_state(mutation_id);
+    END LOOP;
 END $$;

@@ -1,7 +1,9 @@
 //! The arguments and the result of one call of `muster.push_writes`.
 
 use std::ops::Range;
+use std::sync::Mutex;
 
+use foldhash::HashSet;
 use muster_plan::DefinitionId;
 use muster_protocol::{StreamCursor, StreamId, Wait};
 use muster_writes::{Attempts, Progress, PushOutcome, StopReason, TransactionResult};
@@ -128,11 +130,12 @@ impl<'a> Call<'a> {
         }
     }
 
-    /// Makes one attempt at the transaction.
+    /// Makes one attempt at the transaction, and keeps `plain_mutation_ids` up to date.
     pub async fn run(
         &self,
         session: &mut DatabaseSession,
         attempts: &Attempts,
+        plain_mutation_ids: &Mutex<HashSet<i64>>,
     ) -> Result<TransactionResult, Error> {
         let (request, writes) = (self.request, &self.writes);
         let previous = request.previous;
@@ -161,15 +164,26 @@ impl<'a> Call<'a> {
         if self.faults.skip_deduplication {
             return self.run_without_deduplication(session, &parameters[..18]).await;
         }
-        let sql = format!("CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL)");
+        let sql = format!("CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL, NULL)");
         session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
+        let mutation_ids = || writes.mutation_ids.iter().flatten();
+        let expects_code = {
+            let plain_ids = plain_mutation_ids.lock().unwrap();
+            !mutation_ids().all(|id| plain_ids.contains(id))
+        };
         // The reset is sent with the call, so that a paused node keeps no lock of the session either.
-        let (row, reset_result) = tokio::join!(
+        let (row, mut reset_result) = tokio::join!(
             biased;
             session.get_client().query_one(&statement, &parameters),
-            session.reset_state(),
+            async { if expects_code { session.reset_state().await } else { Ok(()) } },
         );
+        if let Some(row) = row.as_ref().ok().filter(|row| !row.get::<_, bool>(4)) {
+            plain_mutation_ids.lock().unwrap().extend(row.get::<_, Option<Vec<i64>>>(2).into_iter().flatten());
+        } else if !expects_code {
+            plain_mutation_ids.lock().unwrap().retain(|id| !mutation_ids().any(|other| other == id));
+            reset_result = session.reset_state().await;
+        }
         session.is_reusable &= reset_result.is_ok();
         Ok(self.read_result(&row?))
     }

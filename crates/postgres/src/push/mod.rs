@@ -3,10 +3,14 @@
 mod call;
 mod conditions;
 mod request;
+mod warm_up;
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use foldhash::HashSet;
+use muster_plan::Catalog;
 pub use muster_writes::PushOutcome;
 use muster_writes::{Attempts, Limits, NextStep, Queue, TransactionResult};
 use tokio::sync::{Notify, oneshot, watch};
@@ -57,6 +61,9 @@ struct Shared {
     primary: watch::Receiver<Primary>,
     stream: StreamHandle,
     queue: Mutex<Queue<Job>>,
+    /// The mutations that ran none of the application's code when they last ran.
+    plain_mutation_ids: Mutex<HashSet<i64>>,
+    device_count: AtomicUsize,
     start_time: Instant,
     work_available: Notify,
 }
@@ -66,6 +73,7 @@ impl Pusher {
         scheduler: &Arc<Scheduler>,
         primary: watch::Receiver<Primary>,
         stream: StreamHandle,
+        catalogs: watch::Receiver<Vec<Arc<Catalog>>>,
         options: &Options,
         key_count_max: usize,
     ) -> Self {
@@ -85,10 +93,13 @@ impl Pusher {
                 write_count_max: options.push_transaction_size_max.max(1),
                 key_count_max,
             })),
+            plain_mutation_ids: Mutex::default(),
+            device_count: 0.into(),
             start_time: Instant::now(),
             work_available: Notify::new(),
         });
-        let workers = (0..connection_count).map(|_| run_worker(shared.clone())).collect();
+        let mut workers = JoinSet::from_iter((0..connection_count).map(|_| run_worker(shared.clone())));
+        workers.spawn(warm_up::keep_sessions_warm(shared.clone(), catalogs));
         Self { shared, _workers: workers }
     }
 
@@ -119,6 +130,10 @@ impl Pusher {
         async move { outcome.await.unwrap_or(refusal) }
     }
 
+    pub fn set_device_count(&self, count: usize) {
+        self.shared.device_count.store(count, Ordering::Relaxed);
+    }
+
     pub fn get_throttled_push_count(&self) -> u64 {
         self.shared.queue.lock().unwrap().get_throttled_transaction_count()
     }
@@ -146,7 +161,7 @@ async fn run_attempts(
         }
         let cancellation = shared.pool.cancel_lock_waits(session.process_id, LOCK_TIMEOUT);
         let error = tokio::select! {
-            result = call.run(session, &attempts) => match result {
+            result = call.run(session, &attempts, &shared.plain_mutation_ids) => match result {
                 Err(error) => error,
                 result => return result,
             },

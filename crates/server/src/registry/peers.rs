@@ -26,6 +26,7 @@ pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
     let row = node.control.query(sql, &parameters).await?.remove(0);
     let [peer_count, max_connections] = [0, 1].map(|index| row.get::<_, i64>(index) as usize);
     node.database.set_shard_size(ShardSize { node_count: peer_count + 1, max_connections });
+    node.database.set_device_count(node.metrics.sessions.get() as usize);
 
     let statistics = node.database.get_statistics();
     let is_slow = match node.is_behind_peers.load(Ordering::Relaxed) {

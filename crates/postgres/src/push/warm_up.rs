@@ -1,0 +1,58 @@
+//! Opens push connections and fills their caches before a storm needs them.
+//!
+//! A session reads the catalogs for about 15 ms per mutation before its first write of it. On all connections at
+//! once, that takes the primary's cores at the start of a storm (journal/push-throughput.md).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use muster_plan::Catalog;
+use muster_stream::Lane;
+use tokio::sync::watch;
+
+use super::{STATEMENT_TIMEOUT, Shared};
+use crate::error::Error;
+use crate::pool::DatabaseSession;
+use crate::procedures::get_mutation_id;
+use crate::scheduler::Lease;
+
+/// A deployment, a failover and each `ANALYZE` empty some caches again. A warm session takes about 1 ms.
+const INTERVAL: Duration = Duration::from_secs(2);
+/// A node with few devices has no storm, and leaves the connections to the application.
+const DEVICE_COUNT_PER_SESSION: usize = 32;
+
+pub(super) async fn keep_sessions_warm(
+    shared: Arc<Shared>,
+    catalogs: watch::Receiver<Vec<Arc<Catalog>>>,
+) {
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        // Pushes warm the sessions themselves, and one connection stays free for the next.
+        if shared.queue.lock().unwrap().get_write_count() > 0 || shared.stream.is_primary_missing() {
+            continue;
+        }
+        let session_count = (shared.device_count.load(Ordering::Relaxed) / DEVICE_COUNT_PER_SESSION)
+            .min(shared.pool.get_size() - 1);
+        let Some(catalog) = catalogs.borrow().last().cloned() else { continue };
+        let ids = Vec::from_iter(catalog.mutations.iter().map(|plan| get_mutation_id(plan)));
+        // Concurrent calls get different sessions.
+        for result in join_all((0..session_count).map(|_| warm_session(&shared, &ids))).await {
+            if let Err(error) = result {
+                tracing::debug!(error = error.to_redacted_string(), "cannot warm a push connection");
+            }
+        }
+    }
+}
+
+async fn warm_session(shared: &Shared, mutation_ids: &[i64]) -> Result<(), Error> {
+    let warm = async move |session: &mut DatabaseSession, lease: &Lease| {
+        lease.set_time_slice(STATEMENT_TIMEOUT);
+        session.record_column_version().await?;
+        let statement = session.prepare("SELECT muster.warm_session($1)").await?;
+        session.get_client().execute(&statement, &[&mutation_ids]).await?;
+        Ok(())
+    };
+    shared.pool.run(Lane::Single, warm).await
+}
