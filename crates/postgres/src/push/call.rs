@@ -164,7 +164,8 @@ impl<'a> Call<'a> {
         if self.faults.skip_deduplication {
             return self.run_without_deduplication(session, &parameters[..18]).await;
         }
-        let sql = format!("CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL, NULL)");
+        let sql =
+            format!("CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL, NULL)");
         session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
         let mutation_ids = || writes.mutation_ids.iter().flatten();
@@ -179,9 +180,15 @@ impl<'a> Call<'a> {
             async { if expects_code { session.reset_state().await } else { Ok(()) } },
         );
         if let Some(row) = row.as_ref().ok().filter(|row| !row.get::<_, bool>(4)) {
-            plain_mutation_ids.lock().unwrap().extend(row.get::<_, Option<Vec<i64>>>(2).into_iter().flatten());
+            plain_mutation_ids
+                .lock()
+                .unwrap()
+                .extend(row.get::<_, Option<Vec<i64>>>(2).into_iter().flatten());
         } else if !expects_code {
-            plain_mutation_ids.lock().unwrap().retain(|id| !mutation_ids().any(|other| other == id));
+            plain_mutation_ids
+                .lock()
+                .unwrap()
+                .retain(|id| !mutation_ids().any(|other| other == id));
             reset_result = session.reset_state().await;
         }
         session.is_reusable &= reset_result.is_ok();

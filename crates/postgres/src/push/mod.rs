@@ -98,7 +98,8 @@ impl Pusher {
             start_time: Instant::now(),
             work_available: Notify::new(),
         });
-        let mut workers = JoinSet::from_iter((0..connection_count).map(|_| run_worker(shared.clone())));
+        let mut workers =
+            JoinSet::from_iter((0..connection_count).map(|_| run_worker(shared.clone())));
         workers.spawn(warm_up::keep_sessions_warm(shared.clone(), catalogs));
         Self { shared, _workers: workers }
     }

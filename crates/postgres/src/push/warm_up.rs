@@ -30,17 +30,22 @@ pub(super) async fn keep_sessions_warm(
     loop {
         tokio::time::sleep(INTERVAL).await;
         // Pushes warm the sessions themselves, and one connection stays free for the next.
-        if shared.queue.lock().unwrap().get_write_count() > 0 || shared.stream.is_primary_missing() {
+        if shared.queue.lock().unwrap().get_write_count() > 0 || shared.stream.is_primary_missing()
+        {
             continue;
         }
-        let session_count = (shared.device_count.load(Ordering::Relaxed) / DEVICE_COUNT_PER_SESSION)
+        let session_count = (shared.device_count.load(Ordering::Relaxed)
+            / DEVICE_COUNT_PER_SESSION)
             .min(shared.pool.get_size() - 1);
         let Some(catalog) = catalogs.borrow().last().cloned() else { continue };
         let ids = Vec::from_iter(catalog.mutations.iter().map(|plan| get_mutation_id(plan)));
         // Concurrent calls get different sessions.
         for result in join_all((0..session_count).map(|_| warm_session(&shared, &ids))).await {
             if let Err(error) = result {
-                tracing::debug!(error = error.to_redacted_string(), "cannot warm a push connection");
+                tracing::debug!(
+                    error = error.to_redacted_string(),
+                    "cannot warm a push connection"
+                );
             }
         }
     }
