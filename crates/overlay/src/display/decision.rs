@@ -298,7 +298,11 @@ impl<'a> Decider<'a> {
         let estimate = evaluator.estimate_root();
         let is_match =
             estimate.after == Truth::True && (member.is_some() || estimate.before != Truth::True);
-        is_match.then(|| evaluator.create_row())
+        // A write that the query has not shown has brought no spare row on the screen.
+        let was_shown = |row: &Arc<Row>| {
+            log.is_written(&root, &log.get_range(decided_id)) || !self.may_have_been_cut(row)
+        };
+        is_match.then(|| evaluator.create_row()).filter(was_shown)
     }
 
     /// Whether the query was open at the rejection of the writes to a member's rows, and they left it in the

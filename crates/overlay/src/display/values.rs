@@ -167,8 +167,8 @@ impl Decider<'_> {
         entry.watched_rows.extend(sources.iter().flat_map(|own| own.origins.clone()));
         if values == row.get_fields()[..values.len()]
             && predicted_fields == row.get_predicted_fields()
-            // Otherwise the last result has supplied values, and a restart needs them.
-            && sources.iter().all(|own| own.is_confirmed || own.values.outdated_ordinal.is_none() || !own.is_shown_valid())
+            // Otherwise the last result has supplied or contradicted values, and a restart needs that.
+            && sources.iter().all(|own| own.is_confirmed || own.values.outdated_ordinal.and(own.shown_ordinal).is_none())
         {
             return;
         }
