@@ -194,7 +194,8 @@ impl<'a> Decider<'a> {
                 }
         };
         // The membership says nothing about such a row, and only a checkpoint can be held for it.
-        let is_admitted_beyond_window = !retention.was_member
+        let is_admitted_beyond_window = (!retention.was_member
+            || rows.find_dispute(&root).is_some())
             && previous.ordinal == ordinal
             && (!members.is_inside_window(retention.former_entry.get_sort_key())
                 || !members.is_exhaustive

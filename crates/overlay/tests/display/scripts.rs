@@ -106,6 +106,7 @@ test_scripts! {
     retained_row_keeps_the_link_that_another_list_has_shown,
     retained_row_stays_when_the_list_that_linked_its_write_advances,
     rollback_that_relaxes_a_comparison_removes_no_row,
+    row_beyond_a_used_up_window_outlasts_the_rejection_of_its_write,
     row_beyond_the_window_outlasts_the_rejected_move_of_a_deleted_witness,
     row_beyond_the_window_outlasts_the_write_that_admitted_it,
     row_beyond_the_window_stays_if_several_lists_imply_that_it_matches,
