@@ -358,7 +358,13 @@ impl<F: Fn(&[u8]) -> Option<Vec<u8>>> Editor<'_, F> {
         match change {
             EntryChange::Put(entry) => self.put_entry(entry),
             EntryChange::Patch { key, patch } => {
-                self.put_entry(apply_patch(&self.get_entry(&key)?, &patch).ok()?.into())
+                let old = self.get_entry(&key)?;
+                let entry = Bytes::from(apply_patch(&old, &patch).ok()?);
+                match self.plan.get_entry_key(&entry).ok()? {
+                    own_key if own_key == key => self.replace_entry(key, Some(&old), Some(entry)),
+                    own_key => self.set_entry(own_key.into(), Some(entry)),
+                }
+                Some(())
             }
             EntryChange::Delete(key) => {
                 self.set_entry(key, None);
@@ -373,8 +379,13 @@ impl<F: Fn(&[u8]) -> Option<Vec<u8>>> Editor<'_, F> {
     }
 
     fn set_entry(&mut self, key: Bytes, entry: Option<Bytes>) {
-        if let Some(old) = self.get_entry(&key) {
-            self.staged.digest.remove_entry(&old);
+        let old = self.get_entry(&key);
+        self.replace_entry(key, old.as_deref(), entry);
+    }
+
+    fn replace_entry(&mut self, key: Bytes, old: Option<&[u8]>, entry: Option<Bytes>) {
+        if let Some(old) = old {
+            self.staged.digest.remove_entry(old);
         }
         if let Some(new) = &entry {
             self.staged.digest.add_entry(new);
@@ -382,11 +393,11 @@ impl<F: Fn(&[u8]) -> Option<Vec<u8>>> Editor<'_, F> {
         self.staged.entries.insert(key, entry);
     }
 
-    fn get_entry(&self, key: &[u8]) -> Option<Bytes> {
+    fn get_entry(&self, key: &[u8]) -> Option<Vec<u8>> {
         match self.staged.entries.get(key) {
-            Some(entry) => entry.clone(),
+            Some(entry) => entry.as_deref().map(Vec::from),
             None if self.staged.is_replacement => None,
-            None => (self.get_confirmed_entry)(key).map(Bytes::from),
+            None => (self.get_confirmed_entry)(key),
         }
     }
 }

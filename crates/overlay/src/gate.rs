@@ -61,14 +61,12 @@ impl Overlay {
             };
             backups.extend(registered.map(start_trial));
         }
-        let test_transition = |(id, backup): &(QueryId, Backup)| {
-            self.test_transition(*id, backup, link_ordinals.get(id).copied().unwrap_or(ordinal))
-        };
-        let transitions = backups.iter().map(test_transition);
-        let transitions = BTreeMap::from_iter(
-            (backups.iter().map(|own| own.0).zip(transitions))
-                .filter_map(|(id, transition)| Some((id, transition?))),
-        );
+        let mut transitions = BTreeMap::new();
+        for (id, backup) in backups.iter_mut().filter(|own| candidate_ids.contains(&own.0)) {
+            let link_ordinal = link_ordinals.get(id).copied().unwrap_or(ordinal);
+            transitions
+                .extend(self.test_transition(*id, backup, link_ordinal).map(|own| (*id, own)));
+        }
         let copy_members = |(id, _): &(QueryId, _)| Some((*id, self.get_members(*id)?.clone()));
         let new_members = match transitions.is_empty() {
             true => BTreeMap::new(),
@@ -83,21 +81,30 @@ impl Overlay {
         self.queries.get_mut(&id).expect("a trial removes no query").end_trial(&self.log, backup);
     }
 
-    /// Returns what the trial does to a query, if that rests on a guess.
+    /// Returns what the trial does to a query, if that rests on a guess. Otherwise the checkpoint reuses its result.
     fn test_transition(
         &mut self,
         id: QueryId,
-        backup: &Backup,
+        backup: &mut Backup,
         link_ordinal: u64,
     ) -> Option<Transition> {
-        self.queries.get(&id)?.display.as_ref()?;
+        let former = backup.display.as_mut()?;
+        if self.queries.get(&id)?.display.is_none() {
+            let memberships = self.list_memberships();
+            former.has_outdated_evidence(&self.create_environment(&memberships)).then_some(())?;
+            self.queries.get_mut(&id)?.display = Some(former.clone());
+        }
         self.refill_window(id);
         let mut display = self.queries.get_mut(&id)?.display.take()?;
         let (members, memberships) = (self.get_members(id)?, self.list_memberships());
         let environment = self.create_environment(&memberships);
         display.refresh(members, &environment);
-        let former = (backup.display.as_ref()?, &backup.former_members);
-        display.test_transition(former, members, &environment, link_ordinal)
+        let changes = (&*former, &backup.former_members);
+        let transition = display.test_transition(changes, members, &environment, link_ordinal);
+        if transition.is_none() {
+            former.set_trial(Some((display.hash_inputs(&environment), Box::new(display))));
+        }
+        transition
     }
 
     /// Returns `None` unless the result of query `id` on its old membership is better than its transition.

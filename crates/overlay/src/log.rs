@@ -45,6 +45,8 @@ pub(crate) struct Log {
     /// The highest ordinal of a value in an image or of a complete lookup.
     pub newest_image_ordinal: u64,
     pub skips_rebase: bool,
+    /// Counts the additions, replacements and rejections of mutations.
+    pub change_count: u64,
     /// While it is set, no later mutation has an effect. A rejected one still disputes its rows.
     pub visible_id: Option<MutationId>,
 }
@@ -71,17 +73,20 @@ struct Step {
     is_repetition: bool,
 }
 
+fn is_repetition(row: &RowId, previous: &LoggedMutation, mutation: &LoggedMutation) -> bool {
+    !mutation.writes.has_row(row)
+        && previous.images.get(row) == mutation.images.get(row)
+        // An update ignores the absence of its row, so the next such image counts.
+        && mutation.images.get(row).is_none_or(|own| own.presence != Presence::Absent)
+}
+
 impl History {
     fn add_step(&mut self, row: &RowId, mutation: &Arc<LoggedMutation>) {
         let Err(index) = self.steps.binary_search_by_key(&mutation.id, |step| step.id) else {
             return;
         };
-        let is_repetition = self.steps[..index].last().is_some_and(|previous| {
-            !mutation.writes.has_row(row)
-                && previous.mutation.images.get(row) == mutation.images.get(row)
-                // An update ignores the absence of its row, so the next such image counts.
-                && mutation.images.get(row).is_none_or(|own| own.presence != Presence::Absent)
-        });
+        let previous = self.steps[..index].last();
+        let is_repetition = previous.is_some_and(|own| is_repetition(row, &own.mutation, mutation));
         self.steps.get_mut(index).into_iter().for_each(|next| next.is_repetition = false);
         self.steps
             .insert(index, Step { id: mutation.id, mutation: mutation.clone(), is_repetition });
@@ -126,6 +131,7 @@ impl Log {
 
     pub fn add_mutation(&mut self, mutation: Arc<LoggedMutation>) {
         let id = mutation.id;
+        self.change_count += 1;
         if !self.is_append(&mutation) {
             self.clear_derived_state();
         }
@@ -157,6 +163,7 @@ impl Log {
     pub fn reject_mutation(&mut self, id: MutationId) -> bool {
         let is_new = self.contains(id) && self.rejected_ids.insert(id);
         if is_new {
+            self.change_count += 1;
             self.clear_derived_state();
         }
         is_new
@@ -174,8 +181,10 @@ impl Log {
 
     /// Replaces the mutations that have the ids of `revised`.
     pub fn replace_mutations(&mut self, revised: Vec<LoggedMutation>) {
-        let Self { mut mutations, rejected_ids, skips_rebase, .. } = std::mem::take(self);
-        (self.rejected_ids, self.skips_rebase) = (rejected_ids, skips_rebase);
+        let Self { mut mutations, rejected_ids, skips_rebase, change_count, .. } =
+            std::mem::take(self);
+        (self.rejected_ids, self.skips_rebase, self.change_count) =
+            (rejected_ids, skips_rebase, change_count);
         mutations.extend(revised.into_iter().map(|mutation| (mutation.id, Arc::new(mutation))));
         mutations.into_values().for_each(|mutation| self.add_mutation(mutation));
     }
@@ -306,6 +315,18 @@ impl Log {
     pub fn has_last_image(&self, row: &RowId, image: &Image) -> bool {
         let step = self.histories.get(row).and_then(|history| history.steps.last());
         step.is_some_and(|step| step.mutation.images.get(row) == Some(image))
+    }
+
+    /// Whether `mutation`, which is about to be appended, stores only the image of `row` that an undecided
+    /// mutation has stored last. The row's state then stays the same at every position.
+    pub fn is_image_repeated(&self, row: &RowId, mutation: &LoggedMutation) -> bool {
+        let step = self.histories.get(row).and_then(|history| history.steps.last());
+        step.is_some_and(|step| {
+            (mutation.decided_id + 1..mutation.id).contains(&step.id)
+                && step.mutation.decided_id == mutation.decided_id
+                && self.visible_id.is_none()
+                && is_repetition(row, &step.mutation, mutation)
+        })
     }
 
     pub fn is_written(&self, row: &RowId, range: &LogRange) -> bool {

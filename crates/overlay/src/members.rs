@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use muster_plan::Value;
+use hashbrown::HashTable;
+use muster_plan::{Expr, LinkKind, Value};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compiled::CompiledQuery;
+use crate::compiled::{CompiledQuery, Origin};
 use crate::entry::EntryPath;
+use crate::result::mask_fields;
 use crate::tables::{Image, Key, RowId, TableId, encode_key};
 use crate::{Progress, Row};
 
@@ -24,7 +26,9 @@ pub(crate) struct Members {
     free_slots: Vec<u32>,
     /// Slots by sort key.
     order: Vec<u32>,
-    /// Built on first use, so a query that no mutation reads has none.
+    /// The slots by the hash of their root's key. Built on first use.
+    root_slots: OnceCell<HashTable<u32>>,
+    /// The other ones are also built on first use, so a query that no mutation reads has none.
     indexes: RefCell<Vec<Index>>,
     pub is_exhaustive: bool,
     /// How many of the last entries are a [`crate::refill::Refill`], and not from the node.
@@ -36,8 +40,37 @@ pub(crate) struct Members {
     /// Other roots that were looked up at `progress`, so that a missing entry is no member.
     pub loaded_roots: foldhash::HashSet<Key>,
     pub progress: Progress,
+    pub change_counts: ChangeCounts,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct ChangeCounts {
     /// How many times an entry has been replaced.
-    pub change_count: u64,
+    pub total: u64,
+    /// For each source, how many of those have changed its row, and the fields that show that.
+    by_source: Vec<(u64, u64)>,
+}
+
+impl ChangeCounts {
+    fn count_change(&mut self, query: &CompiledQuery, changed_mask: u64) {
+        for source in self.by_source.len()..query.sources.len() {
+            // A computed field can reveal a column together with any other field.
+            let mask = match query.plan.fields.iter().all(|own| matches!(own.expr, Expr::Column(_)))
+            {
+                true => mask_source_fields(query, source, 0..query.sources[source].origins.len()),
+                false => u64::MAX,
+            };
+            self.by_source.push((0, mask));
+        }
+        self.total += 1;
+        for (count, mask) in &mut self.by_source {
+            *count += u64::from(*mask & changed_mask != 0 || changed_mask == u64::MAX);
+        }
+    }
+
+    pub fn get_count(&self, source: usize) -> u64 {
+        self.by_source.get(source).map_or(0, |own| own.0)
+    }
 }
 
 #[derive(Clone)]
@@ -47,6 +80,8 @@ struct Index {
     columns: Vec<usize>,
     /// `(hash of the columns' values, slot)`.
     postings: BTreeSet<(u32, u32)>,
+    /// See [`mask_source_fields`].
+    field_mask: u64,
 }
 
 /// For each root key, the new entry or `None` to delete it. Changes apply in order.
@@ -56,7 +91,6 @@ fn hash_key(key: &[u8]) -> u32 {
     xxh3_64(key) as u32
 }
 
-/// It decodes no entry for the root's key, by which every checkpoint finds its changed rows.
 fn visit_hashes<'a>(
     query: &CompiledQuery,
     (source, columns): (usize, &[usize]),
@@ -64,14 +98,31 @@ fn visit_hashes<'a>(
     fields: &OnceCell<Cow<'a, [Value]>>,
     mut visitor: impl FnMut(u32),
 ) {
-    if source == 0 && columns == query.plan.sources[0].table.key {
-        return visitor(hash_key(&get_root_key(query, row)));
-    }
     let fields = fields.get_or_init(|| row.read_fields());
     let _ = EntryPath::new(query, fields).visit_rows(source, &mut |path| {
         path.get_lookup_key(source, columns).iter().for_each(|key| visitor(hash_key(key)));
         ControlFlow::Continue(())
     });
+}
+
+/// The fields of an entry that say which row `source` has, and what its `columns` are.
+fn mask_source_fields(
+    query: &CompiledQuery,
+    source: usize,
+    columns: impl Iterator<Item = usize>,
+) -> u64 {
+    if query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery)) {
+        return u64::MAX;
+    }
+    let columns = columns.chain(query.plan.sources[source].table.key.iter().copied());
+    mask_fields(columns.filter_map(|column| match query.sources[source].origins[column] {
+        Origin::Field(field) => Some(field),
+        _ => None,
+    }))
+}
+
+fn hash_slot(query: &CompiledQuery, slots: &[Option<Arc<Row>>], slot: u32) -> u64 {
+    slots[slot as usize].as_ref().map_or(0, |row| xxh3_64(&get_root_key(query, row)))
 }
 
 pub(crate) fn get_root_key(query: &CompiledQuery, row: &Row) -> Key {
@@ -99,13 +150,14 @@ impl Members {
             order: (0..rows.len() as u32).collect(),
             slots: rows.into_iter().map(Some).collect(),
             free_slots: Vec::new(),
+            root_slots: OnceCell::new(),
             indexes: RefCell::default(),
             is_exhaustive,
             refill_count: 0,
             window_end: None,
             is_partial: false,
             loaded_roots: Default::default(),
-            change_count: 0,
+            change_counts: ChangeCounts::default(),
             progress,
         }
     }
@@ -180,6 +232,9 @@ impl Members {
         if self.order.is_empty() {
             return;
         }
+        if source == 0 && columns == self.query.plan.sources[0].table.key {
+            return self.find_slot(lookup_key).into_iter().for_each(|slot| _ = visitor(slot));
+        }
         let mut indexes = self.indexes.borrow_mut();
         let position = indexes
             .iter()
@@ -199,6 +254,7 @@ impl Members {
                     source,
                     columns: columns.to_vec(),
                     postings: postings.into_iter().collect(),
+                    field_mask: mask_source_fields(&self.query, source, columns.iter().copied()),
                 });
                 indexes.len() - 1
             });
@@ -229,12 +285,15 @@ impl Members {
 
     /// Decodes no entry.
     fn find_slot(&self, root_key: &[u8]) -> Option<u32> {
-        let mut found = None;
-        self.visit_candidates(0, &self.query.plan.sources[0].table.key, root_key, |slot| {
-            found = (*get_root_key(&self.query, self.get_slot(slot)) == *root_key).then_some(slot);
-            if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        let root_slots = self.root_slots.get_or_init(|| {
+            let (mut table, hash) = (HashTable::with_capacity(self.order.len()), |&slot: &u32| {
+                hash_slot(&self.query, &self.slots, slot)
+            });
+            self.order.iter().for_each(|slot| _ = table.insert_unique(hash(slot), *slot, hash));
+            table
         });
-        found
+        let is_root = |&slot: &u32| self.get_slot(slot).has_root_key(&self.query.plan, root_key);
+        root_slots.find(xxh3_64(root_key), is_root).copied()
     }
 
     pub fn get_row(&self, root_key: &[u8]) -> Option<&Arc<Row>> {
@@ -276,18 +335,26 @@ impl Members {
 
     /// Sets or deletes the entry with `root_key`, and returns the previous one.
     pub fn replace_row(&mut self, root_key: &[u8], row: Option<Arc<Row>>) -> Option<Arc<Row>> {
-        self.change_count += 1;
         let slot = self.find_slot(root_key);
+        // Only a join has tables that a change can leave alone.
+        let rows = slot.zip(row.as_ref()).filter(|_| self.query.sources.len() > 1);
+        let changed_mask = rows
+            .and_then(|(slot, row)| self.get_slot(slot).compare_entries(row))
+            .unwrap_or(u64::MAX);
+        self.change_counts.count_change(&self.query, changed_mask);
         // With an equal sort key, `order` does not change, which saves two binary searches.
         if let Some((slot, row)) = slot.zip(row.as_ref())
             && self.get_slot(slot).get_sort_key() == row.get_sort_key()
         {
-            self.update_indexes(slot, [Some(self.get_slot(slot)), Some(row)]);
+            self.update_indexes(slot, [Some(self.get_slot(slot)), Some(row)], changed_mask);
             return self.slots[slot as usize].replace(row.clone());
         }
         let previous = slot.and_then(|slot| {
             self.order.remove(self.get_position(self.get_slot(slot)));
-            self.update_indexes(slot, [Some(self.get_slot(slot)), None]);
+            self.update_indexes(slot, [Some(self.get_slot(slot)), None], u64::MAX);
+            let entry =
+                self.root_slots.get_mut()?.find_entry(xxh3_64(root_key), |own| *own == slot);
+            entry.into_iter().for_each(|entry| _ = entry.remove());
             self.free_slots.push(slot);
             self.slots[slot as usize].take()
         });
@@ -297,8 +364,10 @@ impl Members {
                 self.slots.len() as u32 - 1
             });
             self.order.insert(self.get_position(&row), slot);
-            self.update_indexes(slot, [None, Some(&row)]);
+            self.update_indexes(slot, [None, Some(&row)], u64::MAX);
             self.slots[slot as usize] = Some(row);
+            let hash = |&slot: &u32| hash_slot(&self.query, &self.slots, slot);
+            self.root_slots.get_mut().map(|table| table.insert_unique(hash(&slot), slot, hash));
         }
         previous
     }
@@ -309,9 +378,13 @@ impl Members {
     }
 
     /// `rows` are the old and the new row of `slot`. An index whose hashes are the same is not touched.
-    fn update_indexes(&self, slot: u32, rows: [Option<&Arc<Row>>; 2]) {
+    fn update_indexes(&self, slot: u32, rows: [Option<&Arc<Row>>; 2], changed_mask: u64) {
         let fields = [OnceCell::new(), OnceCell::new()];
-        for Index { source, columns, postings } in self.indexes.borrow_mut().iter_mut() {
+        let mut indexes = self.indexes.borrow_mut();
+        for Index { source, columns, postings, .. } in indexes
+            .iter_mut()
+            .filter(|own| own.field_mask & changed_mask != 0 || changed_mask == u64::MAX)
+        {
             let [old, new] = [0, 1].map(|side| {
                 let mut hashes = SmallVec::<[u32; 4]>::new();
                 if let Some(row) = rows[side] {

@@ -256,7 +256,10 @@ impl Overlay {
 
     /// Returns the confirmed encoded entry with this key, for example to apply a patch to it.
     pub fn get_entry(&self, id: QueryId, key: &[u8]) -> Option<Vec<u8>> {
-        let row = self.get_members(id)?.get_row(&encode_key(&decode_row(key).ok()?))?;
+        let members = self.get_members(id)?;
+        // Most keys are their own equality encoding.
+        let row = (members.get_row(key).filter(|row| row.get_key() == key))
+            .or_else(|| members.get_row(&encode_key(&decode_row(key).ok()?)))?;
         Some(row.get_entry().into_owned())
     }
 

@@ -9,8 +9,10 @@ use crate::compiled::CompiledQuery;
 use crate::log::{Log, LogRange};
 use crate::members::Members;
 use crate::row_cache::RowCache;
-use crate::row_state::RowState;
-use crate::tables::{BoundTable, Image, Key, Presence, RowId, encode_key, encode_lookup_key};
+use crate::row_state::{Phase, RowState};
+use crate::tables::{
+    BoundTable, Image, Key, Presence, RowId, encode_key, encode_lookup_key, is_unknown,
+};
 
 pub(crate) struct QueryRows<'a> {
     pub query: &'a CompiledQuery,
@@ -102,6 +104,19 @@ impl<'a> QueryRows<'a> {
     /// Whether a mutation after the watermark writes `row`, even if it is rejected.
     pub fn is_targeted(&self, row: &RowId) -> bool {
         !self.log.get_stored_write_ids(row, self.range.watermark).is_empty()
+    }
+
+    /// Whether `row` can affect roots that its links do not lead to. A root alone cannot, nor can a
+    /// row that has only been inserted with known links, and that can only make roots match.
+    pub fn may_affect_any_root(&self, row: &RowId) -> bool {
+        self.query.iter_sources(row.table).filter(|&source| source > 0).any(|source| {
+            let (compiled, state) = (&self.query.sources[source], self.get_state(row));
+            !(state.is_new
+                && compiled.is_monotone
+                && compiled.parent == 0
+                && self.log.get_stored_write_ids(row, 0).len() == 1
+                && !state.get_values(&compiled.link_columns, Phase::After).iter().any(is_unknown))
+        })
     }
 
     /// Appends a superset of the keys of the rows whose `columns` have `values` in either phase.

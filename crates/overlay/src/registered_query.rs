@@ -6,7 +6,7 @@ use crate::checkpoint::PreparedUpdate;
 use crate::compiled::CompiledQuery;
 use crate::display::{Display, RetainedRows};
 use crate::log::Log;
-use crate::members::{MemberChanges, Members, get_root_key};
+use crate::members::{ChangeCounts, MemberChanges, Members, get_root_key};
 use crate::refill::Refill;
 use crate::{MutationId, OverlayError, Progress};
 
@@ -39,7 +39,7 @@ pub(crate) struct Backup {
 struct MembersState {
     is_exhaustive: bool,
     progress: Progress,
-    change_count: u64,
+    change_counts: ChangeCounts,
     refill_count: usize,
 }
 
@@ -83,7 +83,7 @@ impl RegisteredQuery {
     }
 
     /// Applies `update` until [`Self::end_trial`]. With `has_result`, a copy of the display follows it,
-    /// unless only the ordinal changes, and no row depends on the memberships that share it.
+    /// unless only the ordinal changes.
     pub fn start_trial(&mut self, log: &Log, update: PreparedUpdate, has_result: bool) -> Backup {
         let PreparedUpdate { changes, is_exhaustive, progress, .. } = update;
         let mut backup = Backup {
@@ -92,6 +92,7 @@ impl RegisteredQuery {
             state: None,
             is_refill_changed: self.is_refill_changed,
         };
+        backup.display.iter_mut().for_each(|display| display.set_trial(None));
         if let Some(members) = &self.members {
             let refill_keys = members.iter_refill_rows().map(|row| get_root_key(&self.query, row));
             let keys = changes.iter().map(|(key, _)| key.clone()).chain(refill_keys);
@@ -101,12 +102,11 @@ impl RegisteredQuery {
             let is_changed = !backup.former_members.is_empty()
                 || is_exhaustive != members.is_exhaustive
                 || progress.watermark != members.progress.watermark;
-            let may_change = |display: &&Display| is_changed || display.depends_on_evidence();
-            self.display =
-                backup.display.as_ref().filter(|_| has_result).filter(may_change).cloned();
-            let &Members { is_exhaustive, progress, change_count, refill_count, .. } = members;
+            self.display = backup.display.as_ref().filter(|_| has_result && is_changed).cloned();
+            let &Members { is_exhaustive, progress, refill_count, .. } = members;
+            let change_counts = members.change_counts.clone();
             backup.state =
-                Some(MembersState { is_exhaustive, progress, change_count, refill_count });
+                Some(MembersState { is_exhaustive, progress, change_counts, refill_count });
         }
         self.advance(log, changes, is_exhaustive, progress);
         backup
@@ -118,8 +118,8 @@ impl RegisteredQuery {
         if let Some(state) = backup.state {
             self.advance(log, backup.former_members, state.is_exhaustive, state.progress);
             if let Some(members) = &mut self.members {
-                (members.change_count, members.refill_count) =
-                    (state.change_count, state.refill_count);
+                (members.change_counts, members.refill_count) =
+                    (state.change_counts, state.refill_count);
             }
         }
         (self.display, self.is_refill_changed) = (backup.display, backup.is_refill_changed);

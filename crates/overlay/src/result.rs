@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use muster_plan::{
     Output, QueryPlan, SortKey, Value, decode_row, encode_row, encode_sort_key, encode_value,
-    strip_ranks,
+    split_row, strip_ranks,
 };
 
 use crate::entry::check_entry_shape;
@@ -198,17 +198,38 @@ impl Row {
         }
     }
 
-    pub(crate) fn is_displayed_like(&self, other: &Row) -> bool {
-        self.has_same_keys_and_flags(other) && {
-            let (left, right) = (self.read_fields(), other.read_fields());
-            let count = usize::from(self.column_count);
-            // A composed query computes an unknown column from the hidden fields.
-            let reads_fields = self.is_of_part && left[..count].contains(&Value::Unknown);
-            let count = if reads_fields { left.len().min(right.len()) } else { count };
-            // A derived query may sort by the ranks, although this row's own order does not.
-            left[..count] == right[..count]
-                && left[strip_ranks(&left).len()..] == right[strip_ranks(&right).len()..]
+    pub(crate) fn has_root_key(&self, plan: &QueryPlan, key: &[u8]) -> bool {
+        if self.has_canonical_key {
+            self.get_key() == key
+        } else {
+            *self.get_root_key(plan) == *key
         }
+    }
+
+    /// The [`mask_fields`] in which two confirmed entries differ, without decoding them.
+    pub(crate) fn compare_entries(&self, other: &Row) -> Option<u64> {
+        let [left, right] = [self, other].map(|row| &row.bytes[row.sort_key_length as usize..]);
+        let pairs = split_row(left).zip(split_row(right)).enumerate();
+        let changed =
+            pairs.filter_map(|(field, (left, right))| (left.ok() != right.ok()).then_some(field));
+        (!left.is_empty() && !right.is_empty()).then(|| mask_fields(changed))
+    }
+
+    pub(crate) fn is_displayed_like(&self, other: &Row) -> bool {
+        let has_other_column =
+            |fields: u64| fields.trailing_zeros() < u32::from(self.column_count).min(63);
+        self.has_same_keys_and_flags(other)
+            && !self.compare_entries(other).is_some_and(has_other_column)
+            && {
+                let (left, right) = (self.read_fields(), other.read_fields());
+                let count = usize::from(self.column_count);
+                // A composed query computes an unknown column from the hidden fields.
+                let reads_fields = self.is_of_part && left[..count].contains(&Value::Unknown);
+                let count = if reads_fields { left.len().min(right.len()) } else { count };
+                // A derived query may sort by the ranks, although this row's own order does not.
+                left[..count] == right[..count]
+                    && left[strip_ranks(&left).len()..] == right[strip_ranks(&right).len()..]
+            }
     }
 
     fn has_same_keys_and_flags(&self, other: &Row) -> bool {
@@ -269,6 +290,11 @@ impl std::fmt::Debug for Row {
             .field("has_unknown_rank", &self.has_unknown_rank)
             .finish()
     }
+}
+
+/// One bit per field. The last bit stands for all fields from 63 on.
+pub(crate) fn mask_fields(fields: impl Iterator<Item = usize>) -> u64 {
+    fields.fold(0, |mask, field| mask | 1 << field.min(63))
 }
 
 fn encode_entry_key(plan: &QueryPlan, values: &[Value]) -> Vec<u8> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use crate::Row;
 
 /// A chunk is split in two when it exceeds this length.
-const CHUNK_LENGTH_MAX: usize = 256;
+const CHUNK_LENGTH_MAX: usize = 128;
 
 type Chunk = Arc<Vec<Arc<Row>>>;
 

@@ -129,7 +129,10 @@ impl Queries {
         id: QueryId,
         PreparedSet { watermark, position, confirmed_at, digest, pages, order_pages }: PreparedSet,
     ) -> Result<(), SetError> {
-        self.load_log(log, watermark)?;
+        // The overlay does not have the sets of a light device.
+        if !self.faults.is_light() {
+            self.load_log(log, watermark)?;
+        }
         let ordinal = self.ordinals.assign_ordinal(position);
         let checkpoint = CheckpointRecord {
             ordinal,

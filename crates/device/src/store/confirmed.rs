@@ -1,5 +1,6 @@
 //! The file that holds the confirmed memberships. All of it can be downloaded again.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use muster_protocol::{DeviceId, Digest, Position, SeenCommits, get_short_hash};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use super::definitions::retire_query;
+use super::entries::{delete_entries, merge_log, save_changes, scan_entries, write_entries};
 use super::parity::ParityCursor;
 use super::{
     Format, decode_json, encode_json, has_checksum, hash_values, open_connection, prepare_file,
@@ -49,6 +51,7 @@ const FORMAT: Format = Format {
         "ALTER TABLE owner ADD has_fragments INTEGER NOT NULL DEFAULT 0",
         super::parity::MIGRATION,
         super::commits::MIGRATION,
+        super::entries::MIGRATION,
     ],
 };
 
@@ -74,6 +77,8 @@ pub(crate) struct ConfirmedStore {
     /// `None` while no parity is computed, for lack of space.
     pub(super) parity_cursor: Option<ParityCursor>,
     pub(super) seen_commits: SeenCommits,
+    /// A batch has turned off the fsync of commits.
+    pub(super) is_fsync_off: Cell<bool>,
 }
 
 /// Where a membership stands.
@@ -143,6 +148,7 @@ impl ConfirmedStore {
             is_scrubbing: false,
             parity_cursor: Some(ParityCursor::default()),
             seen_commits: SeenCommits::default(),
+            is_fsync_off: Cell::new(false),
         };
         match store.prepare(decided_id).and_then(|ordinal| Ok((ordinal, store.load_commits()?))) {
             Ok((ordinal, seen_commits)) => Ok((Self { seen_commits, ..store }, ordinal)),
@@ -293,7 +299,7 @@ impl ConfirmedStore {
         let mut digest = Digest::new(record.is_exhaustive);
         let mut entries = Vec::new();
         let mut has_valid_keys = true;
-        self.scan_entries(record.id, |key, entry| {
+        scan_entries(&self.connection, record.id, |key, entry| {
             has_valid_keys &=
                 record.binding.plan.get_entry_key(entry).is_ok_and(|actual| actual == key);
             digest.add_entry(entry);
@@ -305,22 +311,11 @@ impl ConfirmedStore {
     /// The key and the short hash of each entry.
     pub fn load_summary(&self, id: RecordId) -> Result<(Vec<Bytes>, Vec<u32>), Error> {
         let (mut keys, mut short_hashes) = (Vec::new(), Vec::new());
-        self.scan_entries(id, |key, entry| {
+        scan_entries(&self.connection, id, |key, entry| {
             keys.push(Bytes::copy_from_slice(key));
             short_hashes.push(get_short_hash(entry));
         })?;
         Ok((keys, short_hashes))
-    }
-
-    fn scan_entries(&self, id: RecordId, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), Error> {
-        let sql = "SELECT key, entry FROM entries WHERE query_id = ? ORDER BY key";
-        let mut statement = self.connection.prepare_cached(sql)?;
-        let mut rows = statement.query([id])?;
-        while let Some(row) = rows.next()? {
-            let read_blob = |index| row.get_ref(index)?.as_blob().map_err(Error::from_corruption);
-            visit(read_blob(0)?, read_blob(1)?);
-        }
-        Ok(())
     }
 
     /// Advances the queries and returns their records. [`Self::finish_batch`] commits and syncs.
@@ -331,7 +326,7 @@ impl ConfirmedStore {
     ) -> Result<Vec<RecordId>, Error> {
         let last_group = self.last_group.take();
         let transaction = &self.connection;
-        transaction.execute_batch("BEGIN")?;
+        transaction.prepare_cached("BEGIN")?.execute([])?;
         let ids = writes
             .iter()
             .map(|write| write_query(transaction, write))
@@ -424,36 +419,31 @@ impl ConfirmedStore {
             [encode_json(&subscribed_keys)],
         )?;
         (self.has_unused_space, self.has_unused_segments) = (true, true);
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        let transaction = self.connection.transaction()?;
+        match merge_log(&transaction).and_then(|()| Ok(transaction.commit()?)) {
+            Err(Error::StoreFull) => Ok(()),
+            result => result,
+        }
     }
 }
 
 fn write_query(transaction: &Connection, write: &QueryWrite) -> Result<RecordId, Error> {
-    let (id, change) = match *write {
-        QueryWrite::Unchanged(id) => return Ok(id),
+    match *write {
+        QueryWrite::Unchanged(id) => Ok(id),
         QueryWrite::Delta(id, change) => {
             transaction
                 .prepare_cached("UPDATE queries SET digest = ?, is_exhaustive = ? WHERE id = ?")?
                 .execute((change.digest.0, change.is_exhaustive, id))?;
-            (id, change)
+            save_changes(transaction, id, &change.entries).map(|()| id)
         }
         QueryWrite::Replace { key, binding, change } => {
             let (id, _) =
                 insert_query(transaction, key, binding, (change.digest, change.is_exhaustive))?;
             transaction.prepare_cached("DELETE FROM sets WHERE key = ?")?.execute([key])?;
-            (id, change)
+            write_entries(transaction, id, &change.entries).map(|()| id)
         }
-    };
-    let mut put = transaction.prepare_cached("REPLACE INTO entries VALUES (?, ?, ?)")?;
-    let mut delete =
-        transaction.prepare_cached("DELETE FROM entries WHERE query_id = ? AND key = ?")?;
-    for (key, entry) in &change.entries {
-        match entry {
-            Some(entry) => put.execute((id, &key[..], &entry[..]))?,
-            None => delete.execute((id, &key[..]))?,
-        };
     }
-    Ok(id)
 }
 
 /// Creates a record without entries. Returns its id, and that of the record that it replaces. One
@@ -471,7 +461,7 @@ pub(super) fn insert_query(
          WHERE key = ?1 AND plan_id = ?2 AND parameters = ?3 RETURNING id",
     )?;
     if let Some(id) = reuse_query.query_row(values, |row| row.get(0)).optional()? {
-        transaction.prepare_cached("DELETE FROM entries WHERE query_id = ?")?.execute([id])?;
+        delete_entries(transaction, id)?;
         return Ok((id, Some(id)));
     }
     let mut find_query = transaction.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
@@ -514,7 +504,7 @@ pub(super) fn write_checkpoint(
 }
 
 pub(super) fn delete_query(transaction: &Connection, id: RecordId) -> Result<(), Error> {
-    transaction.prepare_cached("DELETE FROM entries WHERE query_id = ?")?.execute([id])?;
+    delete_entries(transaction, id)?;
     transaction.prepare_cached("DELETE FROM retained_rows WHERE query_id = ?")?.execute([id])?;
     transaction.prepare_cached("DELETE FROM queries WHERE id = ?")?.execute([id])?;
     Ok(())

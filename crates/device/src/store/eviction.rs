@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use muster_plan::{DefinitionId, QueryPlan, Value, decode_row};
 
 use super::confirmed::{delete_query, delete_unused_checkpoints};
+use super::entries::merge_log;
 use super::parity::{ParityCursor, ParityGroupId};
 use super::{ConfirmedStore, RecordId, decode_json, encode_json};
 use crate::Error;
@@ -199,21 +200,24 @@ impl ConfirmedStore {
         self.start_scrubbing()?;
         let transaction = self.connection.transaction()?;
         let rewrites =
-            ["entries", "pages", "page_edits", "set_manifests", "retained_rows"].map(|table| {
-                format!(
-                    "CREATE TABLE kept_rows AS SELECT * FROM {table};
+            ["entries", "entry_changes", "pages", "page_edits", "set_manifests", "retained_rows"]
+                .map(|table| {
+                    format!(
+                        "CREATE TABLE kept_rows AS SELECT * FROM {table};
                  DELETE FROM {table};
                  INSERT INTO {table} SELECT * FROM kept_rows;
                  DROP TABLE kept_rows;"
-                )
-            });
+                    )
+                });
         let sql = rewrites.concat()
             + "DELETE FROM parity_groups; DELETE FROM parity_members;
                UPDATE owner SET has_fragments = 0";
         self.parity_cursor = Some(ParityCursor::default());
-        let result = transaction.execute_batch(&sql).and_then(|()| transaction.commit());
+        let result = merge_log(&transaction).and_then(|()| {
+            Ok(transaction.execute_batch(&sql).and_then(|()| transaction.commit())?)
+        });
         self.truncate_log()?;
-        Ok(result.map(|()| true)?)
+        result.map(|()| true)
     }
 
     /// Makes [`Self::reclaim_space`] overwrite what it deletes, and keep no free page.

@@ -8,6 +8,7 @@ mod copies;
 mod damage;
 mod definitions;
 mod earlier_claims;
+mod entries;
 mod erasure;
 mod eviction;
 mod files;

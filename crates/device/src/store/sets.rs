@@ -90,7 +90,9 @@ impl ConfirmedStore {
     /// Starts a batch unless one is open.
     pub(super) fn get_batch(&self) -> Result<&Connection, Error> {
         if self.connection.is_autocommit() {
-            self.connection.execute_batch("PRAGMA synchronous = NORMAL; BEGIN")?;
+            self.is_fsync_off.set(true);
+            self.connection.execute_batch("PRAGMA synchronous = NORMAL")?;
+            self.connection.prepare_cached("BEGIN")?.execute([])?;
         }
         Ok(&self.connection)
     }
@@ -110,7 +112,11 @@ impl ConfirmedStore {
     /// It must precede every call of a method that is not in this module.
     pub fn finish_batch(&mut self) -> Result<(), Error> {
         if !self.connection.is_autocommit() {
-            self.connection.execute_batch("COMMIT; PRAGMA synchronous = FULL")?;
+            self.connection.prepare_cached("COMMIT")?.execute([])?;
+        }
+        if self.is_fsync_off.get() {
+            self.connection.execute_batch("PRAGMA synchronous = FULL")?;
+            self.is_fsync_off.set(false);
         }
         Ok(())
     }
@@ -363,7 +369,7 @@ impl ConfirmedStore {
     ) -> Result<RecordId, Error> {
         if needs_fsync {
             self.finish_batch()?;
-            self.connection.execute_batch("BEGIN")?;
+            self.connection.prepare_cached("BEGIN")?.execute([])?;
         }
         self.save_working_digest(set_id, digest)?;
         let (id, replaced_id) = insert_query(&self.connection, key, binding, (digest, true))?;

@@ -82,6 +82,43 @@ fn an_altered_entry_discards_only_its_query() {
     assert_eq!(script.get_rows("stock"), [(1, 4)]);
 }
 
+/// The changes of about ten of these checkpoints fill the log.
+#[test]
+fn a_list_reopens_with_its_changes_before_and_after_their_log_is_merged() {
+    let create_rows = |round: i64| -> Vec<Stock> {
+        let part_ids = (1..2_000).filter(|id| (id + round) % 7 != 0);
+        part_ids.map(|id| (id, if id % 2 == 0 { round } else { id })).collect()
+    };
+    let mut script = Script::start(&[("stock", &create_rows(0)), ("depots", &[(7, 7)])]);
+    let mut log_row_counts = Vec::new();
+    for round in 1..30 {
+        let delta = script.create_delta("stock", &create_rows(round - 1), &create_rows(round));
+        script.receive_checkpoint(&[0], vec![delta], &["depots"]);
+        script.close();
+        let connection = rusqlite::Connection::open(get_confirmed_path(&script)).unwrap();
+        let sql = "SELECT count(*) FROM entry_changes";
+        log_row_counts.push(connection.query_row(sql, [], |row| row.get::<_, u32>(0)).unwrap());
+        drop(connection);
+        script.reopen(&["stock", "depots"]);
+        assert_eq!(script.get_rows("stock"), create_rows(round));
+        script.connect();
+    }
+    assert!(log_row_counts.contains(&0) && log_row_counts.contains(&3), "{log_row_counts:?}");
+}
+
+#[test]
+fn a_damaged_change_discards_only_its_query() {
+    let mut script = Script::start(&[("stock", &[(1, 5), (2, 5)]), ("depots", &[(7, 7)])]);
+    let delta = script.create_delta("stock", &[(1, 5), (2, 5)], &[(1, 4)]);
+    script.receive_checkpoint(&[0], vec![delta], &["depots"]);
+    run_confirmed_sql(&mut script, "UPDATE entry_changes SET changes = substr(changes, 2)");
+    script.reopen(&["stock", "depots"]);
+    assert_eq!(
+        (&script.get_result("stock").status, script.get_rows("depots")),
+        (&QueryStatus::Loading, vec![(7, 7)])
+    );
+}
+
 #[test]
 fn damage_found_by_a_checkpoint_keeps_the_list_until_it_is_downloaded_again() {
     let mut script = Script::start(&[("stock", &[(1, 5)])]);

@@ -40,9 +40,13 @@ impl ChangedRows {
     }
 
     fn add_mutation(&mut self, rows: &QueryRows, mutation: &LoggedMutation) {
-        mutation.iter_rows().for_each(|row| self.add_row(rows, row));
         self.has_lookups |= !mutation.complete_lookups.is_empty()
             && rows.query.sources.iter().any(|source| source.needs_complete_lookup);
+        for row in mutation.iter_rows() {
+            if self.has_lookups || !rows.log.is_image_repeated(row, mutation) {
+                self.add_row(rows, row);
+            }
+        }
     }
 }
 
@@ -227,17 +231,18 @@ impl Display {
         &self,
         environment: &Environment<'a>,
     ) -> impl Iterator<Item = &'a Members> {
-        let is_read = |table| {
-            self.query.reads_table(table)
-                || self.query.hashed_tables.contains(&table)
-                || self.origin_tables.contains(&table)
-        };
         let memberships = environment.memberships.iter().copied();
         memberships
-            .filter(move |own| own.query.sources.iter().any(|source| is_read(source.table.id)))
+            .filter(|own| own.query.sources.iter().any(|own| self.is_evidence_table(own.table.id)))
     }
 
-    /// The hash stays equal over checkpoints that change nothing in the queries on this one's tables.
+    fn is_evidence_table(&self, table: TableId) -> bool {
+        self.query.reads_table(table)
+            || self.query.hashed_tables.contains(&table)
+            || self.origin_tables.contains(&table)
+    }
+
+    /// The hash stays equal over checkpoints that change no row of this query's tables in any membership.
     fn hash_evidence(&self, environment: &Environment) -> u64 {
         let (log, mut hasher) = (environment.log, Xxh3Default::new());
         (log.get_last_id(), environment.decided_id).hash(&mut hasher);
@@ -248,10 +253,32 @@ impl Display {
                 // Every position after the newest image is equally far from the images.
                 let ordinal =
                     members.progress.ordinal.min(log.newest_image_ordinal.saturating_add(1));
-                let identity =
-                    (Arc::as_ptr(&members.query), members.change_count, members.is_exhaustive);
+                let sources = members.query.sources.iter().enumerate();
+                let change_count: u64 = (sources
+                    .filter(|(_, own)| self.is_evidence_table(own.table.id)))
+                .map(|(source, _)| members.change_counts.get_count(source))
+                .sum();
+                let identity = (Arc::as_ptr(&members.query), change_count, members.is_exhaustive);
                 (identity, position, ordinal, members.progress.watermark).hash(&mut hasher);
             }
+        }
+        hasher.finish()
+    }
+
+    /// Whether an entry that depends on other memberships must be decided again.
+    pub fn has_outdated_evidence(&self, environment: &Environment) -> bool {
+        !self.evidence_roots.is_empty() && self.hash_evidence(environment) != self.evidence_hash
+    }
+
+    /// Identifies the log and the memberships that a result reads, with their exact positions.
+    pub fn hash_inputs(&self, environment: &Environment) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        (environment.log.change_count, environment.decided_id).hash(&mut hasher);
+        for members in self.iter_evidence(environment) {
+            let Progress { ordinal, watermark } = members.progress;
+            let entries =
+                (members.change_counts.total, members.is_exhaustive, members.loaded_roots.len());
+            (Arc::as_ptr(&members.query), ordinal, watermark, entries).hash(&mut hasher);
         }
         hasher.finish()
     }
@@ -322,13 +349,12 @@ impl Display {
         let has_indirect_link = changes.rows.iter().any(|row| {
             self.query.iter_sources(row.table).any(|source| self.query.is_linked_indirectly(source))
         });
-        let is_watching = |key: &&Key| {
-            let entry = &self.entries[*key];
-            entry.is_disputed
-                || has_indirect_link && entry.history.is_some()
-                || entry.watched_rows.iter().any(|row| changes.rows.contains(row))
-        };
-        changes.roots.extend(self.watched_roots.iter().filter(is_watching).cloned());
+        let is_affected = |key: &&Key| has_indirect_link || self.entries[*key].is_disputed;
+        changes.roots.extend(self.history_roots.iter().filter(is_affected).cloned());
+        for row in changes.rows.iter().filter(|_| !changes.is_total) {
+            let is_watching = |key: &&Key| self.entries[*key].watched_rows.contains(row);
+            changes.roots.extend(self.watchers.iter_keys(row).filter(is_watching).cloned());
+        }
         let is_linked = |row: &RowId| self.query.iter_sources(row.table).any(|source| source > 0);
         self.link_version += u64::from(changes.rows.iter().any(is_linked));
         if has_new_evidence {

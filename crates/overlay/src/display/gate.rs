@@ -6,7 +6,6 @@ use foldhash::HashMap;
 use muster_plan::{Truth, Value};
 
 use super::{Display, Environment};
-use crate::Row;
 use crate::entry::EntryPath;
 use crate::implication::have_equal_predicates;
 use crate::members::{MemberChanges, Members, get_root_key};
@@ -16,6 +15,7 @@ use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
 use crate::tables::{Key, RowId};
+use crate::{QueryResult, Row};
 
 /// What a checkpoint would do to a result, if some of that has no proof.
 pub(crate) struct Transition {
@@ -96,9 +96,17 @@ impl Display {
             && transition.confirmed_keys.iter().all(|key| self.is_shown(key, members))
     }
 
-    /// Whether a row can change although the query's entries and watermark do not.
-    pub fn depends_on_evidence(&self) -> bool {
-        !self.evidence_roots.is_empty()
+    /// The next result is that of `trial` if it has the inputs with `input_hash`.
+    pub fn set_trial(&mut self, trial: Option<(u64, Box<Display>)>) {
+        self.changes.trial = trial;
+    }
+
+    /// Continues from the trial, and returns its result, if that has had the same inputs.
+    pub(super) fn adopt_trial(&mut self, environment: &Environment) -> Option<Arc<QueryResult>> {
+        let (input_hash, trial) = self.changes.trial.take()?;
+        (trial.hash_inputs(environment) == input_hash).then(|| *self = *trial)?;
+        self.evidence_version.set(environment.evidence_version);
+        self.result.clone()
     }
 
     /// Whether a write that the last result shows has been rejected since.

@@ -82,10 +82,9 @@ impl Identities {
                 roots.keys.insert(row.key.clone());
             }
         }
-        let is_linked = |row: &RowId| rows.query.iter_sources(row.table).any(|source| source > 0);
         let mut keys = Vec::from_iter(roots.keys.iter().cloned());
         // A write to a link can leave a root that no row leads to any more.
-        if is_total || changed_rows.iter().any(is_linked) {
+        if is_total || changed_rows.iter().any(|row| rows.may_affect_any_root(row)) {
             keys.extend(self.by_key.keys().filter(|key| !roots.keys.contains(*key)).cloned());
         }
         keys.sort_by_cached_key(|key| {

@@ -12,6 +12,7 @@ pub(crate) mod undecided;
 mod unhashed;
 mod unplaced;
 mod values;
+mod watchers;
 mod window;
 
 use std::cell::Cell;
@@ -28,6 +29,7 @@ use self::identities::Identities;
 pub(crate) use self::retained::RetainedRows;
 use self::unhashed::Unhashed;
 use self::unplaced::UnplacedWrites;
+use self::watchers::Watchers;
 pub(crate) use self::window::{Window, WindowRows, can_displace_rows};
 use crate::compiled::CompiledQuery;
 use crate::faults::Faults;
@@ -71,6 +73,8 @@ struct Changes {
     has_new_evidence: bool,
     /// The result that the caller has, if [`Display::continue_from`] has replaced it.
     published_result: Option<Arc<QueryResult>>,
+    /// See [`Display::set_trial`].
+    trial: Option<(u64, Box<Display>)>,
 }
 
 #[derive(Clone)]
@@ -79,8 +83,9 @@ pub(crate) struct Display {
     entries: HashMap<Key, PendingEntry>,
     /// The keys of the entries with `depends_on_evidence`.
     evidence_roots: HashSet<Key>,
-    /// The keys of the entries with a `history`, `is_disputed` or `watched_rows`.
-    watched_roots: HashSet<Key>,
+    /// The keys of the entries with a `history` or `is_disputed`.
+    history_roots: HashSet<Key>,
+    watchers: Watchers,
     /// The keys of the undecided entries without a row.
     hidden_roots: HashSet<Key>,
     /// The tables, other than the query's, from which a write has computed a shown value.
@@ -130,7 +135,8 @@ impl Display {
             query: members.query.clone(),
             entries: HashMap::default(),
             evidence_roots: HashSet::default(),
-            watched_roots: HashSet::default(),
+            history_roots: HashSet::default(),
+            watchers: Watchers::default(),
             hidden_roots: HashSet::default(),
             origin_tables: HashSet::default(),
             undecided_count: 0,
@@ -212,9 +218,11 @@ impl Display {
 
     /// Returns the last result, unless something may have changed it.
     pub fn get_valid_result(&self, evidence_version: u64) -> Option<&Arc<QueryResult>> {
-        let Changes { roots, rows, is_total, is_resumed, published_result, .. } = &self.changes;
+        let Changes { roots, rows, is_total, is_resumed, published_result, trial, .. } =
+            &self.changes;
         let is_valid = roots.is_empty()
             && published_result.is_none()
+            && trial.is_none()
             && rows.is_empty()
             && !is_total
             && !is_resumed
@@ -229,6 +237,9 @@ impl Display {
     }
 
     pub fn refresh(&mut self, members: &Members, environment: &Environment) -> Arc<QueryResult> {
+        if let Some(result) = self.adopt_trial(environment) {
+            return result;
+        }
         let rows = QueryRows::new(members, environment.log, environment.memberships);
         let mut changes = std::mem::take(&mut self.changes);
         self.add_dependent_roots(&rows, environment, &mut changes);
@@ -307,8 +318,13 @@ impl Display {
         let has_hashed_write = self.query.is_hashed_table_written(rows.log, rows.range.watermark);
         self.has_hashed_write = has_hashed_write;
         decider.has_hashed_removal = has_hashed_write && self.unplaced_writes.may_remove_rows();
+        // `identities` has the roots that the links lead to.
+        let is_hashed_link = |row: &RowId| {
+            self.query.hashed_tables.contains(&row.table)
+                && unhashed_rows.as_ref().is_none_or(|own| own.may_affect_any_root(row))
+        };
         if decider.has_hashed_removal != (had_removal && has_hashed_write)
-            || changes.rows.iter().any(|row| self.query.hashed_tables.contains(&row.table))
+            || changes.rows.iter().any(is_hashed_link)
         {
             let entries = self
                 .entries
@@ -357,7 +373,7 @@ impl Display {
         let cut_roots: Vec<Key> = self
             .window
             .iter()
-            .flat_map(|_| self.watched_roots.iter().filter(is_cut))
+            .flat_map(|_| self.history_roots.iter().filter(is_cut))
             .cloned()
             .collect();
         decider.is_resumed = false;
@@ -375,7 +391,7 @@ impl Display {
         // The store must have the last write that did not remove a disproved row, or a restart
         // would, and it has only the retained rows that a LIMIT shows.
         self.is_history_changed |=
-            self.watched_roots.iter().map(|key| &self.entries[key]).any(|entry| {
+            self.history_roots.iter().map(|key| &self.entries[key]).any(|entry| {
                 entry.is_disproved || self.window.is_some() && entry.history.is_some()
             });
         (self.shown_id, self.shown_ordinal) =
@@ -436,10 +452,20 @@ impl Display {
         old_member: Option<&Arc<Row>>,
         member: Option<&Arc<Row>>,
         was_shown: bool,
-        entry: Option<PendingEntry>,
+        mut entry: Option<PendingEntry>,
     ) {
         let old_entry = self.entries.remove(key);
         let old_row = old_entry.as_ref().map_or(old_member, |entry| entry.row.as_ref());
+        // Every later result would have to compare an equal copy with the row that it shares.
+        if let Some((row, old)) = entry.as_mut().and_then(|own| own.row.as_mut()).zip(old_row)
+            && row.has_pending_writes()
+            && row == old
+        {
+            row.clone_from(old);
+        }
+        let [old_watched, watched] =
+            [&old_entry, &entry].map(|own| own.as_ref().map_or(&[][..], |own| &own.watched_rows));
+        self.watchers.replace_rows(key, old_watched, watched);
         let row = entry.as_ref().map_or(member, |entry| entry.row.as_ref());
         let plan = &self.query.plan;
         if let Output::Rows { .. } = plan.output {
@@ -473,7 +499,7 @@ impl Display {
             self.omitted_count -= usize::from(old.is_omitted);
             self.is_history_changed |= old.history.is_some();
             self.evidence_roots.remove(key);
-            self.watched_roots.remove(key);
+            self.history_roots.remove(key);
             self.hidden_roots.remove(key);
         }
         if let Some(entry) = entry {
@@ -486,10 +512,8 @@ impl Display {
             self.evidence_roots.extend(entry.depends_on_evidence.then(|| key.clone()));
             self.hidden_roots
                 .extend((entry.is_undecided && entry.row.is_none()).then(|| key.clone()));
-            self.watched_roots.extend(
-                (entry.history.is_some() || entry.is_disputed || !entry.watched_rows.is_empty())
-                    .then(|| key.clone()),
-            );
+            self.history_roots
+                .extend((entry.history.is_some() || entry.is_disputed).then(|| key.clone()));
             self.entries
                 .insert(key.clone(), PendingEntry { link_version: self.link_version, ..entry });
         }

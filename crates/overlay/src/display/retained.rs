@@ -279,7 +279,7 @@ impl Display {
     pub fn export_rows(&self, log: &Log, includes_estimates: bool) -> RetainedRows {
         let keys: Vec<&Key> = match includes_estimates {
             true => self.entries.keys().collect(),
-            false => self.watched_roots.iter().collect(),
+            false => self.history_roots.iter().collect(),
         };
         let export_root = |key: &Key| {
             let entry = &self.entries[key];

@@ -3,6 +3,7 @@
 mod admission;
 mod backlogs;
 mod conflicts;
+mod costs;
 mod device;
 mod hashed_keys;
 mod history;
@@ -17,3 +18,4 @@ mod scenarios;
 mod scripts;
 mod statement_forms;
 mod wicklow;
+mod write_forms;

@@ -67,6 +67,7 @@ test_scripts! {
     rank_beyond_the_limit_is_proven_again_after_a_write_to_a_partner,
     rank_of_an_undecided_row_is_proven_again_after_a_write_to_a_partner,
     refilled_row_of_a_lagging_window_counts_as_a_member,
+    refilled_row_shows_the_last_value_of_a_column_that_its_source_lacks,
     refilled_row_with_an_undecided_move_counts_as_a_member,
     refilled_window_is_held_although_a_write_beyond_it_is_rejected,
     rejected_increment_of_zero_removes_no_row,

@@ -14,7 +14,8 @@ impl Case<'_> {
         let (history, key) = (self.history, row.get_key());
         let describe = || format!("row {:?}", row.get_values());
         let was_shown = self.previous.is_some_and(|previous| has_row(&previous.result, key));
-        let is_member = self.confirmed.entries.contains_key(key) || self.is_refilled(key);
+        let is_received = self.confirmed.entries.contains_key(key);
+        let is_member = is_received || self.is_refilled(key);
         let has_key = |rows: &[ResultRow]| rows.iter().any(|own| own.key == key);
         if !(is_member || self.follows_window(key) || was_shown && self.has_undecided_write(key)) {
             let disproof = history.find_disproof(self.query, key);
@@ -46,7 +47,7 @@ impl Case<'_> {
         }
         match self.expected.iter().find(|own| own.key == key) {
             Some(expected)
-                if (self.has_one_writer() || is_member && !self.truth.is_undefined)
+                if (self.has_one_writer() || is_received && !self.truth.is_undefined)
                     && !self.is_behind_rejection() =>
             {
                 // A partner's confirmed value stays when the device cannot tell that a write changed it.
