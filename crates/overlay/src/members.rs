@@ -114,10 +114,21 @@ fn mask_source_fields(
     if query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery)) {
         return u64::MAX;
     }
-    let columns = columns.chain(query.plan.sources[source].table.key.iter().copied());
-    mask_fields(columns.filter_map(|column| match query.sources[source].origins[column] {
-        Origin::Field(field) => Some(field),
-        _ => None,
+    // A column that is not selected can have the value of another source's column that it is joined to.
+    let links = query.plan.sources.iter().enumerate().flat_map(|(index, own)| {
+        let pairs = own.link.iter().flat_map(move |link| {
+            link.columns
+                .iter()
+                .flat_map(move |&(parent, own)| [(link.parent, parent), (index, own)])
+        });
+        pairs.chain(own.table.key.iter().map(move |&column| (index, column)))
+    });
+    let columns = columns.map(|column| (source, column)).chain(links);
+    mask_fields(columns.filter_map(|(source, column)| {
+        match query.sources[source].origins[column] {
+            Origin::Field(field) => Some(field),
+            _ => None,
+        }
     }))
 }
 
