@@ -1,6 +1,6 @@
 //! The SQL from which a catalog was compiled. A deployment stores it, and devices do not receive it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::Type;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,9 @@ pub struct CatalogSource {
     pub mutations_sql: String,
     pub access_text: String,
     pub query_statements: Vec<QueryStatement>,
+    /// By the name of each re-executed query.
+    #[serde(default)]
+    pub executables: BTreeMap<String, crate::ExecutableQuery>,
     /// The identities of the overloads that the database had, and of the objects that the queries use.
     pub known_identities: BTreeSet<String>,
 }

@@ -107,6 +107,7 @@ async fn check_definitions(
         }
     }
     let statements = std::mem::take(&mut compiler.statements);
+    let executables = std::mem::take(&mut compiler.executables);
     let mut compilation = compiler.finish();
     let catalog = compilation.catalog.clone();
     for (catalog, plan) in
@@ -128,6 +129,7 @@ async fn check_definitions(
         mutations_sql: sql[1].clone(),
         access_text: access_text.into(),
         query_statements: Vec::new(),
+        executables,
         known_identities: schema
             .overloads
             .iter()
@@ -159,10 +161,12 @@ async fn add_query_statement(
     let sql = format!("{}{}", statement.prefix, statement.text.sql);
     let parameter_types =
         Vec::from_iter(statement.parameters.iter().map(|own| own.value_type.clone()));
+    let is_reexecuted = source.executables.contains_key(name);
     let is_delegated = |root: &Expr| root.contains(|expr| matches!(expr, Expr::Sql(_)));
     let needs_resolution =
         catalog.iter_parts(name).any(|plan| plan.iter_expressions().any(is_delegated))
-            || !schema.overloads.is_empty();
+            || !schema.overloads.is_empty()
+            || is_reexecuted;
     let resolution = match needs_resolution {
         true => resolve_statement(client, &sql, &parameter_types, None).await?,
         false => Ok(BTreeSet::new()),
@@ -179,7 +183,7 @@ async fn add_query_statement(
     let result =
         check_overloads(catalog, (name, line), &schema.overloads, &identities, rewritten_names);
     source.known_identities.extend(identities);
-    Ok(result.err())
+    Ok(result.err().filter(|_| !is_reexecuted))
 }
 
 /// Refuses a query that PostgreSQL would not run with the policies of its role.

@@ -1,6 +1,6 @@
 //! Compiles the SQL of an application to a catalog.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_plan::{
@@ -20,6 +20,7 @@ use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
 use crate::mutation::{CompiledMutation, check_parameter_types, compile_mutation, parse_mutation};
 use crate::query::{CompiledQuery, apply_policies, compile_query, remove_undeclared_spare_rows};
+use crate::reexecution::{ExecutableQuery, ReexecutedQuery, compile_reexecuted_query};
 use crate::schema::{CLOCK_TABLE, PolicySchema, Schema};
 use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
 
@@ -60,6 +61,8 @@ pub(crate) struct Compiler<'a> {
     pub missing_declarations: BTreeSet<String>,
     secured_tables: Vec<SecuredTable>,
     pub statements: Vec<ServerStatement>,
+    /// By the name of each re-executed query.
+    pub executables: BTreeMap<String, ExecutableQuery>,
     pub diagnostics: Vec<Diagnostic>,
 }
 
@@ -82,6 +85,7 @@ impl<'a> Compiler<'a> {
             missing_declarations: BTreeSet::new(),
             secured_tables: Vec::new(),
             statements: Vec::new(),
+            executables: BTreeMap::new(),
             diagnostics: Vec::new(),
         };
         if schema.encoding != "UTF8" {
@@ -92,12 +96,18 @@ impl<'a> Compiler<'a> {
         let sources = compiler.split_named_definitions(QUERIES_FILE, queries_sql);
         let mut derived = Vec::new();
         for source in &sources {
+            let (references, statement_count) =
+                (compiler.references.clone(), compiler.statements.len());
             let result = ParsedDefinition::parse(source, Vec::new()).and_then(|definition| {
                 match compiler.find_parent_name(&definition, &sources)? {
                     Some(parent_name) => derived.push((source, parent_name)),
                     None => compiler.add_query(definition, None)?,
                 }
                 Ok(())
+            });
+            let result = result.or_else(|problem| {
+                compiler.discard_query(&source.name, references, statement_count);
+                compiler.add_reexecuted_query(source, problem)
             });
             compiler.report_result(QUERIES_FILE, source, result);
         }
@@ -257,11 +267,13 @@ impl<'a> Compiler<'a> {
         let parent = self.queries.iter().position(|(_, CompiledQuery { plan, .. })| {
             &*plan.name == parent_name
                 && plan.parent.is_none()
+                && plan.reexecution.is_none()
                 && matches!(plan.output, Output::Rows { .. })
         });
         let Some(parent) = parent else {
-            let message =
-                format!("the query {parent_name} is refused, is a count or is itself derived");
+            let message = format!(
+                "the query {parent_name} is refused, is a count or is itself derived, composed or re-executed"
+            );
             return Err(Problem::new(source.line, message, "select from a query of table rows"));
         };
         let inherited_names = self.queries[parent].0.parameter_names.clone();
@@ -285,6 +297,53 @@ impl<'a> Compiler<'a> {
         queries
             .into_iter()
             .try_for_each(|query| self.add_plan(&definition, query, &policies.tables))
+    }
+
+    /// Removes what the compiler has added for the refused query `name`, before which it had `references` and
+    /// `statement_count` statements.
+    fn discard_query(&mut self, name: &str, references: References<'a>, statement_count: usize) {
+        self.references = references;
+        self.statements.truncate(statement_count);
+        self.queries.retain(|(definition, _)| definition.source.name != name);
+        self.composed_queries.retain(|query| &*query.name != name);
+        self.secured_tables
+            .retain(|table| table.query.split(muster_plan::PART_SEPARATOR).next() != Some(name));
+    }
+
+    /// `cause` is why a node cannot maintain the query.
+    fn add_reexecuted_query(&mut self, source: &DefinitionSource, cause: Problem) -> Result<()> {
+        let Some(mut definition) = ParsedDefinition::tokenize_query(source) else {
+            return Err(cause);
+        };
+        definition.annotations.add_defaults(&self.default_annotations);
+        let ReexecutedQuery { mut plan, executable, statement_parameters } =
+            match compile_reexecuted_query(self.schema, &definition, &mut self.references) {
+                None => return Err(cause),
+                Some(result) => {
+                    result.map_err(|problem| combine_refusals(cause.clone(), problem))?
+                }
+            };
+        plan.id = compute_id(&plan, source.line)?;
+        plan.reexecution
+            .iter_mut()
+            .for_each(|reexecution| reexecution.cause.clone_from(&cause.message));
+        // A change of the role's privileges then runs the query again.
+        for (role, table) in definition.annotations.role.iter().zip(plan.iter_read_tables()) {
+            let compiled = Some(CompiledPolicies {
+                role: role.clone(),
+                fingerprint: String::new(),
+                is_named: false,
+            });
+            self.secured_tables.push(SecuredTable {
+                query: plan.name.clone(),
+                table: table.clone(),
+                compiled,
+            });
+        }
+        self.add_statements(QUERIES_FILE, &definition, &statement_parameters, "");
+        self.executables.insert(source.name.clone(), executable);
+        self.queries.push((definition, CompiledQuery::from_reexecuted_plan(plan)));
+        Ok(())
     }
 
     /// Returns the query's plan, or else those of its parts.
@@ -426,6 +485,28 @@ impl<'a> Compiler<'a> {
             prefix: prefix.to_owned(),
             text: text.clone(),
         }));
+    }
+}
+
+/// The refusal of a query that a node cannot maintain because of `cause`, and PostgreSQL not run again because of `problem`.
+fn combine_refusals(cause: Problem, problem: Problem) -> Problem {
+    match (&cause.exemption, &problem.exemption) {
+        (None, Some(_)) => problem,
+        (Some(_), _) => cause,
+        _ if cause.message == problem.message => cause,
+        _ => {
+            let message = format!(
+                "{}, and the query cannot be re-executed: {}",
+                cause.message, problem.message
+            );
+            let is_new = !problem.fix.is_empty() && problem.fix != cause.fix;
+            let fix = if is_new {
+                format!("{}; or, to have it re-executed, {}", cause.fix, problem.fix)
+            } else {
+                cause.fix
+            };
+            Problem { message, fix, ..cause }
+        }
     }
 }
 

@@ -33,7 +33,28 @@ pub(crate) struct ParsedDefinition {
 
 impl ParsedDefinition {
     /// The definition's own parameters are numbered after `parameter_names`.
-    pub fn parse(source: &DefinitionSource, mut parameter_names: Vec<String>) -> Result<Self> {
+    pub fn parse(source: &DefinitionSource, parameter_names: Vec<String>) -> Result<Self> {
+        Self::parse_with(source, parameter_names, parse_statement)
+    }
+
+    /// Leaves the statement of a query to PostgreSQL, so that its tree is empty. Returns `None` unless it has
+    /// exactly one, which begins as a SELECT can.
+    pub fn tokenize_query(source: &DefinitionSource) -> Option<Self> {
+        let definition =
+            Self::parse_with(source, Vec::new(), |_| Ok(Statement::Select(Select::default())))
+                .ok()?;
+        let [(text, _)] = definition.statements.as_slice() else { return None };
+        ["select ", "with ", "(", "table "]
+            .iter()
+            .any(|start| text.sql.starts_with(start))
+            .then_some(definition)
+    }
+
+    fn parse_with(
+        source: &DefinitionSource,
+        mut parameter_names: Vec<String>,
+        parse_statement: fn(&mut StatementText) -> Result<Statement>,
+    ) -> Result<Self> {
         let is_name_character =
             |character: char| character.is_ascii_alphanumeric() || character == '_';
         if !(1..=63).contains(&source.name.len())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use muster_plan::{
     AggregateFunction, Block, BlockInput, Catalog, ColumnRef, ComposedQuery, Expr, MutationPlan,
-    Output, QueryPlan,
+    Output, QueryPlan, Reexecution,
 };
 
 use crate::expr_tree::contains_unknown;
@@ -81,7 +81,45 @@ fn add_block_costs(block: &Block, costs: &mut BTreeSet<&str>) {
     }
 }
 
+fn explain_reexecuted_query(plan: &QueryPlan, reexecution: &Reexecution) -> String {
+    let mut lines = vec![format!("a node cannot maintain it: {}", reexecution.cause)];
+    for read in &reexecution.reads {
+        let equalities = read.equalities.iter().map(|(column, index)| {
+            format!("{column} = :{}", plan.parameters[*index].get_sql_name())
+        });
+        let line = match Vec::from_iter(equalities).join(" and ") {
+            _ if read.table == crate::schema::CLOCK_TABLE.name => {
+                "cost: PostgreSQL runs every view again each minute".into()
+            }
+            condition if condition.is_empty() => format!(
+                "cost: PostgreSQL runs every view again after any change to {}",
+                read.table.name
+            ),
+            condition => format!(
+                "cost: PostgreSQL runs a view again after a change to {} where {condition}",
+                read.table.name
+            ),
+        };
+        lines.extend((!lines.contains(&line)).then_some(line));
+    }
+    let indexes = reexecution.origins.iter().flat_map(|origin| &origin.result_columns);
+    let names = Vec::from_iter(
+        BTreeSet::from_iter(indexes).into_iter().map(|&index| &*plan.fields[index].name),
+    );
+    lines.push(match names.is_empty() {
+        true => "a pending write changes no row, and the result awaits confirmation".into(),
+        false => format!(
+            "a pending write adds no row, changes only {}, and the result awaits confirmation",
+            names.join(", ")
+        ),
+    });
+    format_paragraph(&plan.name, "re-executed", &lines)
+}
+
 fn explain_query(plan: &QueryPlan) -> String {
+    if let Some(reexecution) = &plan.reexecution {
+        return explain_reexecuted_query(plan, reexecution);
+    }
     let mut lines = Vec::new();
     for root in plan.iter_expressions() {
         root.visit(&mut |expr| {

@@ -2,6 +2,7 @@
 //!
 //! The stages are `source` (definitions and tokens), `syntax` (the allowlisted tree), `binder`
 //! (names, types and collations), then `query`, `composition` or `mutation` (plans) with `access` (claims).
+//! A query that they refuse goes to `reexecution`.
 
 mod access;
 mod annotations;
@@ -26,6 +27,7 @@ mod overloads;
 mod predicate;
 mod probes;
 mod query;
+mod reexecution;
 mod reprinting;
 mod role_access;
 mod schema;
@@ -51,6 +53,7 @@ pub use migration_text::remove_transaction_commands;
 pub use mutation::list_shadowing_columns;
 pub use overloads::{Overload, resolve_statement};
 pub use predicate::{ExposedColumns, Predicate};
+pub use reexecution::{Dependencies, ExecutableQuery};
 pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;
 pub use schema::*;

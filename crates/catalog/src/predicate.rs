@@ -20,6 +20,7 @@ pub struct Predicate(BTreeSet<String>);
 impl Predicate {
     pub fn from_query(plan: &QueryPlan) -> Self {
         let (names, mut parts) = (PlanNames(plan), BTreeSet::new());
+        parts.extend(plan.reexecution.iter().map(|own| format!("{:?} {}", own.role, own.sql)));
         let limit = plan.limit.filter(|_| plan.is_limit_a_boundary());
         parts.extend(limit.map(|own| format!("window {own} {}", plan.spare_count.unwrap_or(0))));
         for (index, source) in plan.sources.iter().enumerate() {

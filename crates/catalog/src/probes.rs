@@ -11,13 +11,14 @@ use tokio_postgres::types::{Kind, Type as PostgresType};
 use tokio_postgres::{Client, Error, Row};
 
 use crate::overloads::resolve_statement;
+use crate::reexecution::{ResolvedStatement, resolve_query};
 use crate::schema_loader::PRINT_SETTINGS_SQL;
 
 /// The stable functions that read nothing but their arguments and [`SETTINGS_SQL`].
 const SETTING_DEPENDENT_PATTERN: &str = "^(concat|concat_ws|format|anytextcat|textanycat|array_to_string|unaccent\
     |(array|row)_to_json|to_jsonb?|jsonb?_build_(object|array)|to_(char|date|number|timestamp)|\\w*to_ts(vector|query)|ts_\\w+\
     |date_trunc|date_part|extract|date|time|timestamp|numeric|money|\\w*timestamptz\\w*)$";
-const SETTINGS_SQL: &str = "
+pub(crate) const SETTINGS_SQL: &str = "
     SELECT name, setting FROM pg_settings
     WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config', 'lc_monetary')
     ORDER BY name COLLATE \"C\"";
@@ -58,6 +59,8 @@ pub struct Probes {
     set_functions: Questions<bool>,
     /// By the SQL of an expression: whether it uses an operator, a function or a cast of the application.
     application_objects: Questions<bool>,
+    /// By the role of a query, which can be empty, a zero byte and its SQL.
+    queries: Questions<Result<Arc<ResolvedStatement>, String>>,
 }
 
 #[derive(Clone, Debug)]
@@ -115,6 +118,15 @@ impl Probes {
         self.application_objects.find_answer(sql).unwrap_or(false)
     }
 
+    /// An error is PostgreSQL's objection.
+    pub(crate) fn resolve_query(
+        &self,
+        sql: &str,
+        role: Option<&str>,
+    ) -> Option<Result<Arc<ResolvedStatement>, String>> {
+        self.queries.find_answer(format!("{}\0{sql}", role.unwrap_or_default()))
+    }
+
     /// Answers the recorded questions, and returns whether there were any. It changes nothing.
     pub async fn answer_questions(&self, client: &Client) -> Result<bool, Error> {
         let resolve = |sql: String| async move {
@@ -140,7 +152,15 @@ impl Probes {
             let identities = resolve_statement(client, &format!("SELECT {sql}"), &[], None).await?;
             Ok(!identities.is_ok_and(|identities| identities.is_empty()))
         };
-        Ok(self.application_objects.answer_all(find_object).await?
+        let resolve_tree = |question: String| async move {
+            let (role, sql) =
+                question.split_once('\0').expect("resolve_query has added the separator");
+            Ok(resolve_query(client, sql, Some(role).filter(|role| !role.is_empty()))
+                .await?
+                .map(Arc::new))
+        };
+        Ok(self.queries.answer_all(resolve_tree).await?
+            | self.application_objects.answer_all(find_object).await?
             | self.expressions.answer_all(resolve).await?
             | self.parameter_types.answer_all(infer).await?
             | self.set_functions.answer_all(classify).await?)

@@ -158,7 +158,9 @@ fn check_catalog(
     let mut references = References::default();
     let (mut results, mut restrictions) = (Vec::new(), BTreeMap::<Name, Restriction>::new());
     // The parts of a block precede those of its subqueries.
-    for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
+    for plan in
+        catalog.queries.iter().filter(|plan| plan.parent.is_none() && plan.reexecution.is_none())
+    {
         let outer_restrictions = catalog.composed_queries.iter().filter_map(|query| {
             let find_query = |part: usize| &query.parts[part].queries;
             let is_own = |part| find_query(part).iter().any(|(name, _)| *name == plan.name);

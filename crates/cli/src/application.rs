@@ -67,5 +67,10 @@ pub fn describe_catalog(catalog: &Catalog) -> String {
         catalog.mutations.len(),
     );
     let id = format_definition_id(catalog.id);
-    format!("catalog {id}: {query_count} queries, {mutation_count} mutations")
+    let reexecuted = match catalog.queries.iter().filter(|plan| plan.reexecution.is_some()).count()
+    {
+        0 => String::new(),
+        count => format!(" ({count} re-executed)"),
+    };
+    format!("catalog {id}: {query_count} queries{reexecuted}, {mutation_count} mutations")
 }

@@ -36,6 +36,7 @@ mod prediction;
 mod proof;
 mod query_rows;
 mod rebase;
+mod reexecuted;
 mod refill;
 mod registered_query;
 mod result;

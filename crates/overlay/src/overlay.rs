@@ -19,6 +19,7 @@ use crate::log::Log;
 use crate::members::{Members, sort_memberships};
 use crate::mutation::{BoundMutation, LoggedMutation};
 use crate::query_rows::QueryRows;
+use crate::reexecuted::ReexecutedResult;
 use crate::registered_query::RegisteredQuery;
 use crate::tables::{Key, RowId, Tables, encode_key};
 use crate::{
@@ -39,6 +40,7 @@ use crate::{
 pub struct Overlay {
     /// Each result that an unpredicted write concerns, and its copy that awaits confirmation.
     awaiting_results: HashMap<QueryId, (Arc<QueryResult>, Arc<QueryResult>)>,
+    reexecuted_results: HashMap<QueryId, ReexecutedResult>,
     pub(crate) log: Log,
     pub(crate) queries: BTreeMap<QueryId, RegisteredQuery>,
     /// The highest watermark that was loaded, or that of the last checkpoint.
@@ -77,12 +79,16 @@ impl Overlay {
         let query = Arc::new(CompiledQuery { decode_shared_row: self.decode_shared_row, ..query });
         let retained = self.queries.get(&id).map(|old| old.convert_shown_rows(&self.log, &query));
         self.remove_query(id);
+        let result =
+            query.plan.reexecution.as_ref().map(|own| ReexecutedResult::new(own, &mut self.tables));
+        self.reexecuted_results.extend(result.map(|result| (id, result)));
         self.queries.insert(id, RegisteredQuery::new(query, retained.unwrap_or_default()));
         Ok(())
     }
 
     pub fn remove_query(&mut self, id: QueryId) {
         self.awaiting_results.remove(&id);
+        self.reexecuted_results.remove(&id);
         self.evidence_version +=
             u64::from(self.queries.remove(&id).is_some_and(|query| query.members.is_some()));
         self.published_results.remove(&id);
@@ -351,7 +357,15 @@ impl Overlay {
     /// Returns `None` if the query has no membership. An unchanged result keeps its `Arc`.
     pub fn get_result(&mut self, id: QueryId) -> Option<Arc<QueryResult>> {
         let result = self.get_predicted_result(id)?;
-        let Members { query, progress, .. } = self.get_members(id)?;
+        let Members { query, progress, .. } = self.queries.get(&id)?.members.as_ref()?;
+        if let Some(reexecuted) = self.reexecuted_results.get_mut(&id) {
+            return Some(reexecuted.apply_writes(
+                &query.plan,
+                result,
+                &self.log,
+                (progress.watermark, self.evidence_version),
+            ));
+        }
         if result.is_awaiting_confirmation
             || !query.has_unpredicted_write(&self.log, progress.watermark)
         {

@@ -13,6 +13,7 @@ impl QueryPlan {
         if !(is_listing(own) && is_listing(stored))
             || (&own.parameters, own.limit) != (&stored.parameters, stored.limit)
             || own.sources.len() != stored.sources.len()
+            || own.reexecution != stored.reexecution
         {
             return None;
         }

@@ -26,6 +26,7 @@ mod operands;
 mod operation;
 mod query;
 mod rank;
+mod reexecution;
 mod rewrite;
 mod spare_rows;
 mod sql;
@@ -56,6 +57,7 @@ pub use query::*;
 pub use rank::{
     RankedValue, TextRank, append_ranks, copy_ranks, propagate_derived_orders, strip_ranks,
 };
+pub use reexecution::*;
 pub use rewrite::*;
 pub use sql::*;
 pub use sql_call::*;

@@ -48,6 +48,9 @@ pub struct QueryPlan {
     pub derived_orders: Vec<RankedValue>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub generated_columns: Vec<GeneratedColumn>,
+    /// Present if PostgreSQL runs the query again, and `sources` has only its result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reexecution: Option<Box<crate::Reexecution>>,
 }
 
 /// The change stream does not carry a generated column, so a plan has its expression in its place.

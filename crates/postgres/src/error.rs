@@ -26,6 +26,9 @@ pub enum Error {
     Setting { problem: String, fix: String },
     #[error("table {table} cannot be replicated: {problem}")]
     UnsupportedTable { table: String, problem: String },
+    /// The cause lasts until the query's arguments, its deployment or the database change.
+    #[error("{0}")]
+    QueryFailed(String),
     #[error("the plan must be adapted to a change of the schema")]
     OutdatedPlan,
     /// The next call of `muster.record_table_states` ends this condition.

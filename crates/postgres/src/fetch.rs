@@ -83,6 +83,9 @@ async fn run_request(
         let snapshot = take_snapshot(session).await?;
         return Ok(Ok(FetchResult { epoch: session.epoch, snapshot, slices: Vec::new() }));
     }
+    if request.plan.reexecution.is_some() {
+        return crate::reexecution::run_reexecution(session, request, adaptations).await;
+    }
     session.set_row_size_max(request.limits.byte_count_max);
     let (sql, mut arrays) = create_statement(request);
     let table = adaptations.get_table(&request.plan.sources[request.source].table.name);
@@ -137,7 +140,7 @@ fn check_result_size(
 }
 
 /// At least half of the row's memory, and about what a view needs for it.
-fn estimate_row_size(values: &[Value]) -> usize {
+pub(crate) fn estimate_row_size(values: &[Value]) -> usize {
     values.iter().map(|value| value.estimate_size() - size_of::<Value>() / 2).sum()
 }
 
@@ -152,7 +155,7 @@ pub(crate) fn classify_result<T>(result: Result<T, Error>) -> Result<T, FetchErr
         }
         let is_transient = match error.get_code() {
             Some(state) => TRANSIENT_CLASSES.iter().any(|class| state.code().starts_with(class)),
-            None => !matches!(error, Error::UnsupportedTable { .. }),
+            None => !matches!(error, Error::UnsupportedTable { .. } | Error::QueryFailed(_)),
         };
         match is_transient {
             true => FetchError::Transient(error.to_string()),

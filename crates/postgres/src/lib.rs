@@ -10,6 +10,7 @@ mod options;
 mod pool;
 mod procedures;
 mod push;
+mod reexecution;
 mod scheduler;
 mod schema;
 mod semaphore_map;

@@ -20,7 +20,8 @@ fn get_server_version(message: &ServerMessage) -> u16 {
     match message {
         ServerMessage::Commit(_)
         | ServerMessage::LinkPositions(_)
-        | ServerMessage::Attachment(_) => 4,
+        | ServerMessage::Attachment(_)
+        | ServerMessage::ResultTimes(_) => 4,
         _ => BASE_VERSION,
     }
 }

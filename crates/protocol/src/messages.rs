@@ -214,6 +214,15 @@ pub enum ServerMessage {
     LinkPositions(Vec<LinkPosition>),
     /// Since version 4.
     Attachment(crate::AttachmentReply),
+    /// The re-executed results that the next checkpoint names, and that are older than its time. Since version 4.
+    ResultTimes(Vec<ResultTime>),
+}
+
+/// The result has every write that the checkpoint decides, and every commit before `time_ms` on the node's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResultTime {
+    pub id: SubscriptionId,
+    pub time_ms: u64,
 }
 
 /// Since `position`, no row has changed a column by which the list's query links two tables.
@@ -267,7 +276,7 @@ pub struct Confirmation {
     pub sets: Vec<SetConfirmation>,
 }
 
-/// It overtakes set data, so it names the membership that it confirms.
+/// It overtakes set data, so it names the membership that it confirms. A re-executed result can have one too.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SetConfirmation {
     pub id: SubscriptionId,

@@ -133,6 +133,10 @@ async fn audit_view(
     view: &ViewName,
     entry_count_max: usize,
 ) -> Result<Outcome, ServerError> {
+    // Its rows are PostgreSQL's own result.
+    if view.plan.reexecution.is_some() {
+        return Ok(Outcome::Skipped);
+    }
     let comparison =
         timeout(VIEW_TIMEOUT, compare_view(node, partition, client, view, entry_count_max));
     let outcome = comparison.await.or(Err(ServerError::DatabaseTimeout(VIEW_TIMEOUT)))??;

@@ -191,6 +191,8 @@ pub struct Limits {
     pub stream_lag_ms_max: u64,
     /// See `muster_postgres::Options::shard_connection_count`.
     pub shard_connection_count: Option<usize>,
+    /// The milliseconds of each second for which the node may keep PostgreSQL running re-executed queries.
+    pub reexecution_ms_per_s: u32,
     pub fetch_connection_count: usize,
     pub push_connection_count: usize,
     /// See `muster_postgres::Options::has_pipelined_commits`.
@@ -238,6 +240,7 @@ impl Default for Limits {
             push_memory_mb: 512,
             stream_lag_ms_max: 500,
             shard_connection_count: None,
+            reexecution_ms_per_s: muster_views::ReexecutionBudget::DEFAULT_MS_PER_S,
             fetch_connection_count: 8,
             push_connection_count: 32,
             pipelined_commits: false,

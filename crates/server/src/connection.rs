@@ -338,6 +338,18 @@ impl Connection {
             };
             drop(open);
             match result {
+                // It would show the result as if no pending write could change it.
+                Ok(bound)
+                    if bound.plan.reexecution.is_some()
+                        && !self.session.history.has_protocol_version_4() =>
+                {
+                    let message = format!(
+                        "query {} is re-executed, which needs the SDK of Muster 0.4.0",
+                        bound.plan.name
+                    );
+                    let error = create_error(ErrorCode::UnknownDefinition, message);
+                    self.session.send_message(ServerMessage::SubscriptionError { id, error });
+                }
                 Ok(_) if self.session.is_held.load(Ordering::Relaxed) => {}
                 Ok(bound) => bound_subscriptions.push(bound),
                 Err(error) => {

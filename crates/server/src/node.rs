@@ -98,6 +98,7 @@ impl Node {
         let options = EngineOptions {
             memory_bytes_max: limits.view_memory_mb << 20,
             view_row_count_max: limits.view_row_count_max,
+            reexecution_budget: muster_views::ReexecutionBudget::new(limits.reexecution_ms_per_s),
             view_byte_count_max: limits.view_size_mb << 20,
             buffered_byte_count_max: get_transaction_bytes_max(limits) / 4,
             fetch_count_max: limits.fetch_connection_count,

@@ -32,6 +32,8 @@ pub struct EncodedFetch {
     pub(crate) byte_count: usize,
     /// Each slice with its row count.
     pub(crate) slices: Vec<(usize, Result<EncodedSlice, ViewError>)>,
+    /// The rows of a fetch without an encoder, such as a re-executed query's.
+    pub(crate) unencoded_slices: Vec<Vec<Vec<Value>>>,
 }
 
 pub(crate) enum EncodedRows {
@@ -47,7 +49,9 @@ pub(crate) struct EncodedSlice {
 }
 
 impl FetchEncoder {
-    pub fn encode_result(&self, result: FetchResult) -> EncodedFetch {
+    pub fn encode_result(&self, mut result: FetchResult) -> EncodedFetch {
+        let unencoded_slices =
+            if self.0.is_none() { std::mem::take(&mut result.slices) } else { Vec::new() };
         let mut buffer = Vec::new();
         let slices = result.slices.into_iter().enumerate().filter_map(|(index, rows)| {
             let encoder = self.0.as_ref()?;
@@ -56,7 +60,13 @@ impl FetchEncoder {
         let slices: Vec<_> = slices.collect();
         let encoded_slices = slices.iter().filter_map(|(_, slice)| slice.as_ref().ok());
         let byte_count = encoded_slices.map(|slice| slice.rows.get_memory_bytes()).sum();
-        EncodedFetch { epoch: result.epoch, snapshot: result.snapshot, byte_count, slices }
+        EncodedFetch {
+            epoch: result.epoch,
+            snapshot: result.snapshot,
+            byte_count,
+            slices,
+            unencoded_slices,
+        }
     }
 }
 

@@ -271,9 +271,13 @@ impl Engine {
             self.next_cleanup_at = now + CLEANUP_INTERVAL;
             self.maintainer.drop_abandoned_statements();
         }
+        self.maintainer.finish_reexecutions(now);
+        self.maintainer.install_reexecutions();
         self.maintainer.registry.flush();
         self.report_failures();
-        while let Some(request) = self.maintainer.poll_fetch(now) {
+        while let Some(request) =
+            self.maintainer.poll_fetch(now).or_else(|| self.maintainer.poll_reexecution(now))
+        {
             self.outputs.push_back(Output::Fetch(request));
         }
         while let Some(request) = self.maintainer.registry.evaluations.poll_request(now) {
@@ -301,6 +305,9 @@ impl Engine {
             .into_iter()
             .chain(self.maintainer.get_deadline())
             .chain(self.maintainer.registry.evaluations.get_deadline())
+            .chain(
+                self.maintainer.position.and(self.maintainer.registry.reexecutions.get_deadline()),
+            )
             .chain(self.get_barrier_deadline())
             .min()
     }
@@ -421,6 +428,10 @@ impl Engine {
             checkpoint.as_ref().and_then(|_| state.take_link_positions(position, registry));
         let messages = [
             link_positions.map(PendingMessage::from),
+            checkpoint
+                .as_ref()
+                .and_then(|_| state.list_result_times(registry))
+                .map(PendingMessage::from),
             checkpoint,
             confirmation.map(|confirmation| ServerMessage::Confirmation(confirmation).into()),
         ];

@@ -34,9 +34,11 @@ pub(crate) struct Maintainer {
     pub barriers: Barriers,
     /// The released position; `None` while the stream is interrupted.
     pub position: Option<Position>,
-    options: EngineOptions,
-    buffer: TransactionBuffer,
-    dispatcher: Dispatcher,
+    pub options: EngineOptions,
+    pub buffer: TransactionBuffer,
+    pub dispatcher: Dispatcher,
+    /// By the id of the fetch, until the next step.
+    pub reexecution_results: Vec<(u64, Result<EncodedFetch, FetchError>)>,
     /// Installed batches with the barrier after which they are ready, in barrier order.
     merges: VecDeque<(u64, QueuedBatch, Arc<Snapshot>)>,
     has_failed_fetch: bool,
@@ -61,6 +63,7 @@ impl Maintainer {
             dispatcher: Dispatcher::new(options.clone()),
             options,
             buffer: TransactionBuffer::default(),
+            reexecution_results: Vec::new(),
             merges: VecDeque::new(),
             has_failed_fetch: false,
             next_fetch_at: Duration::ZERO,
@@ -94,6 +97,7 @@ impl Maintainer {
                     list_views(&batch).into_iter().for_each(|id| self.registry.reload_view(id));
                 }
                 self.dispatcher.restart_fetches(&mut self.registry);
+                self.registry.reexecutions.restart_runs(self.registry.now);
                 self.position = Some(position);
             }
             StreamEvent::Reset(position) => {
@@ -124,6 +128,11 @@ impl Maintainer {
                 self.release_change(route, change, transaction.xid);
             }
         }
+        self.registry.reexecutions.handle_transaction(
+            &transaction,
+            self.barriers.released_time,
+            self.registry.now,
+        );
         if let Some(number) = transaction.barrier {
             self.barriers.release(number);
             self.complete_merges();
@@ -256,7 +265,7 @@ impl Maintainer {
     }
 
     pub fn get_fetch_owner(&self, id: u64) -> Option<Owner> {
-        self.dispatcher.get_owner(id)
+        self.dispatcher.get_owner(id).or_else(|| self.registry.reexecutions.get_owner(id))
     }
 
     /// Forgets the slow fetches and evaluations that no device waits for.
@@ -270,7 +279,9 @@ impl Maintainer {
     }
 
     pub fn handle_fetch_result(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {
-        let Some(batch) = self.dispatcher.finish_fetch(id) else { return };
+        let Some(batch) = self.dispatcher.finish_fetch(id) else {
+            return self.reexecution_results.push((id, result));
+        };
         if let Some(batch) = &batch
             && !matches!(result, Err(FetchError::Transient(_)))
         {
@@ -280,7 +291,9 @@ impl Maintainer {
             (Ok(result), batch) if self.position.is_some_and(|p| p.epoch == result.epoch) => {
                 let invisible =
                     self.buffer.get_invisible(&result.snapshot, self.dispatcher.next_id);
-                self.buffer.prune(self.dispatcher.get_oldest_id());
+                let reexecution_id =
+                    self.registry.reexecutions.get_oldest_fetch_id().unwrap_or(u64::MAX);
+                self.buffer.prune(self.dispatcher.get_oldest_id().min(reexecution_id));
                 let Some(batch) = batch else { return };
                 match invisible {
                     Some(invisible) if result.slices.len() == batch.slices.len() => {

@@ -10,6 +10,8 @@ pub struct EngineOptions {
     pub barrier_counter: BarrierCounter,
     /// Engines with clones of these share the rows of their common views.
     pub row_pools: crate::RowPools,
+    /// Engines with clones of it share the database time of re-executed queries.
+    pub reexecution_budget: crate::ReexecutionBudget,
     /// Views without subscribers are evicted, least recently used first, to stay below this
     /// estimate. Above it, subscriptions that need a new view are refused.
     pub memory_bytes_max: usize,
@@ -80,6 +82,7 @@ impl Default for EngineOptions {
         Self {
             barrier_counter: BarrierCounter::default(),
             row_pools: Default::default(),
+            reexecution_budget: Default::default(),
             memory_bytes_max: 4 << 30,
             view_row_count_max: 2_000_000,
             view_byte_count_max: 64 << 20,

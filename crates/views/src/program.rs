@@ -115,6 +115,7 @@ impl Program {
         let large_sets = large_sets.filter(|_| {
             sources.len() == 1
                 && !is_verdict
+                && plan.reexecution.is_none()
                 && plan.limit.is_none()
                 // The parts of a composed query must change in one checkpoint.
                 && !plan.is_part()

@@ -14,6 +14,7 @@ use crate::error::{ViewError, catch_panic};
 use crate::evaluation::EvaluationQueue;
 use crate::ids::{SessionId, ViewId};
 use crate::program::Program;
+use crate::reexecution::Reexecutions;
 use crate::retention::{IdleViews, Retention, SUBSCRIBER_TIMEOUT};
 use crate::router::Router;
 use crate::row::Key;
@@ -34,6 +35,7 @@ pub(crate) struct Registry {
     pub router: Router,
     pub scheduler: FetchScheduler,
     pub evaluations: EvaluationQueue,
+    pub reexecutions: Reexecutions,
     /// Sessions with a view that became ready or changed.
     pub woken_sessions: Vec<SessionId>,
     /// Sessions with a shared view that changed. That cannot shorten a wait for pacing.
@@ -118,6 +120,7 @@ impl Registry {
             router: Router::default(),
             scheduler: FetchScheduler::default(),
             evaluations: EvaluationQueue::default(),
+            reexecutions: Reexecutions::new(options.reexecution_budget.clone()),
             woken_sessions: Vec::new(),
             shared_change_sessions: Vec::new(),
             failures: Vec::new(),
@@ -252,7 +255,7 @@ impl Registry {
     pub fn prefetch_view(&mut self, name: &ViewName) {
         let has_room = self.memory_bytes < self.memory_bytes_max / 10 * 9
             || self.idle_views.first().is_some_and(|(expiry, _)| *expiry <= self.now);
-        if has_room || self.is_loaded(name) {
+        if (has_room || self.is_loaded(name)) && name.plan.reexecution.is_none() {
             let id = self.find_or_create_view(&name.plan, name.parameters.clone(), name.is_set);
             self.views[id].is_prefetched = true;
             self.retain_view(id, Retention::Prefetched);
@@ -575,6 +578,7 @@ impl Registry {
                 }
                 SliceEvent::Removed { source, link } => {
                     self.router.remove_slice(id, view, source, &link);
+                    self.reexecutions.remove_view(id);
                 }
                 SliceEvent::Asked(question) => {
                     self.evaluations.push(id, self.get_owner(id), question)
@@ -586,6 +590,9 @@ impl Registry {
 
     fn queue_slice(&mut self, id: ViewId, source: usize, link: Key, lookup_values: Vec<Value>) {
         let Registered { view, subscribers, hydration, .. } = &self.views[id];
+        if view.program.plan.reexecution.is_some() {
+            return self.reexecutions.add_view(id, &view.program.plan, &view.parameters, self.now);
+        }
         let (priority, requested_at) = hydration.unwrap_or_else(|| {
             let priority = if subscribers.is_empty() { Priority::Normal } else { Priority::Update };
             (priority, self.now)

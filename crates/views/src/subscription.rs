@@ -26,6 +26,9 @@ pub(crate) struct Subscription {
     pub is_transferring: bool,
     /// The last one that the device was sent.
     pub link_position: Option<Position>,
+    pub is_reexecuted: bool,
+    /// A checkpoint names a re-executed result only if that has every commit up to this position.
+    pub required_position: Option<Position>,
 }
 
 /// What the device has of a view.
@@ -53,7 +56,16 @@ impl Subscription {
     pub fn is_ready(&self, registry: &mut Registry) -> bool {
         !matches!(self.base, Base::Digest(_) | Base::SummaryRequested)
             && !self.is_transferring
+            && (!self.is_reexecuted || self.has_required_commits(registry))
             && registry.get_view(self.view).is_some_and(|view| view.is_ready())
+    }
+
+    fn has_required_commits(&self, registry: &Registry) -> bool {
+        registry.reexecutions.get_omission(self.view).is_none_or(|omission| {
+            let Position { epoch, lsn } = omission.position;
+            self.required_position
+                .is_some_and(|required| required.epoch == epoch && required.lsn < lsn)
+        })
     }
 
     pub fn has_latest(&self, view: &View) -> bool {

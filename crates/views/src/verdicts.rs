@@ -115,6 +115,7 @@ fn create_plan(
         parent: None,
         hashing: None,
         generated_columns: Vec::new(),
+        reexecution: None,
         derived_orders: Vec::new(),
         spare_count: None,
     })

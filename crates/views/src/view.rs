@@ -213,6 +213,12 @@ impl View {
         Ok(())
     }
 
+    /// Gives a re-executed view its next result.
+    pub fn replace_entries(&mut self, entries: SortedRows) {
+        (self.anchor, self.unready_slice_count) = (Some(SliceState::Ready), 0);
+        (self.entries, self.has_changes) = (entries, true);
+    }
+
     /// The released position has passed every commit that `snapshot` sees.
     pub fn complete_slice(&mut self, source: usize, link: &[u8], snapshot: &Arc<Snapshot>) {
         if let Some(state) = self.get_slice_state(source, link)

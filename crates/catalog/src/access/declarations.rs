@@ -15,15 +15,17 @@ use crate::schema::{Schema, TableSchema};
 use crate::source::{fold_identifier, normalize_file};
 
 pub const ACCESS_FILE: &str = "access.conf";
+const FUNCTION: &str = "function";
 pub(super) const LINK: &str = "link";
 pub(super) const POLYMORPHIC: &str = "polymorphic";
 pub(super) const PUBLIC: &str = "public";
 const ATTACHMENTS: &str = "attachments";
 /// Each key, with the forms of its value.
-const FORMS: [(&str, &str); 6] = [
+const FORMS: [(&str, &str); 7] = [
     (LINK, "TABLE.COLUMN -> TABLE.COLUMN, or TABLE (COLUMN, COLUMN) -> TABLE (COLUMN, COLUMN)"),
     (POLYMORPHIC, "TABLE.COLUMN by TYPE_COLUMN"),
     (PUBLIC, "TABLE, or TABLE where COLUMN is null"),
+    (FUNCTION, "NAME reads TABLE, TABLE, or NAME reads nothing"),
     (SPARE_ROWS, "TABLE, TABLE"),
     (ROLE, "ROLE"),
     (ATTACHMENTS, "TABLE.COLUMN, TABLE.COLUMN"),
@@ -40,6 +42,8 @@ pub struct AccessDeclarations {
     public_tables: Vec<QualifiedName>,
     /// Every device may read the rows in which one of these is NULL.
     public_row_columns: Vec<ColumnName>,
+    /// The name of each function whose body PostgreSQL does not analyze, and the tables that it reads.
+    function_tables: Vec<(Vec<String>, Vec<QualifiedName>)>,
     spare_row_tables: Vec<QualifiedName>,
     allows_all_spare_rows: bool,
     /// The default of `-- policies of:`.
@@ -80,6 +84,16 @@ impl AccessDeclarations {
 
     pub(crate) fn allows_spare_rows(&self, table: &QualifiedName) -> bool {
         self.allows_all_spare_rows || self.spare_row_tables.contains(table)
+    }
+
+    /// A declaration without a schema applies to every function of that name.
+    pub(crate) fn find_function_tables(
+        &self,
+        function: &QualifiedName,
+    ) -> Option<&[QualifiedName]> {
+        let qualified_name = [function.schema.to_string(), function.name.to_string()];
+        let mut declarations = self.function_tables.iter();
+        Some(&declarations.find(|(name, _)| qualified_name.ends_with(name))?.1)
     }
 
     pub(super) fn is_public(&self, table: &TableSchema) -> bool {
@@ -154,6 +168,7 @@ impl AccessDeclarations {
                 let columns = value.parse_list(ValueParser::parse_attachment_columns)?;
                 self.attachment_columns.extend(columns.into_iter().flatten());
             }
+            FUNCTION => self.function_tables.push(value.parse_function()?),
             SPARE_ROWS if value.parser.parse_keyword(Keyword::ALL) => {
                 self.allows_all_spare_rows = true;
             }
@@ -268,6 +283,19 @@ impl<'a> ValueParser<'a> {
             value.require(to.len() == from.len())?;
             Ok(from.iter().cloned().zip(to).collect())
         })
+    }
+
+    fn parse_function(&mut self) -> Result<(Vec<String>, Vec<QualifiedName>)> {
+        let name = self.parse_dotted_name()?;
+        let keyword = self.parse_identifier()?;
+        self.require(keyword == "reads")?;
+        if self.parser.parse_keyword(Keyword::NOTHING) {
+            return Ok((name, Vec::new()));
+        }
+        Ok((
+            name,
+            self.parse_list(Self::parse_table)?.iter().map(|table| table.name.clone()).collect(),
+        ))
     }
 
     fn parse_reference(&mut self) -> Result<(ColumnName, ColumnName)> {

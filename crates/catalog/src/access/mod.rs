@@ -8,6 +8,7 @@
 mod analysis;
 mod claim_keys;
 mod declarations;
+mod derived;
 mod injectivity;
 mod links;
 mod references;
@@ -24,6 +25,7 @@ pub(crate) use self::claim_keys::ClaimKeys;
 use self::declarations::PUBLIC;
 pub(crate) use self::declarations::format_declared_table;
 pub use self::declarations::{ACCESS_FILE, AccessDeclarations};
+pub(crate) use self::derived::{DerivedRelation, check_resolved_access};
 use self::links::suggest_link;
 pub(crate) use self::references::References;
 pub(crate) use self::values::FreeValue;

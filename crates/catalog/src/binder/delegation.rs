@@ -15,7 +15,7 @@ use crate::source::tokenize;
 use crate::syntax::{NullAttributes, parse_expression};
 
 /// PostgreSQL replaces such a literal with the time at which it parses the statement.
-const CLOCK_LITERALS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
+pub(crate) const CLOCK_LITERALS: [&str; 4] = ["now", "today", "tomorrow", "yesterday"];
 
 impl Binder<'_> {
     /// A device evaluates a derived query by itself, and a mutation runs as its own SQL.

@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_plan::{ColumnRef, Expr, Type, Value};
 
 pub(crate) use collation::{CollationUse, Derivation};
+pub(crate) use delegation::CLOCK_LITERALS;
 pub(crate) use from::check_table_is_streamed;
 pub(crate) use internal_calls::{FAILURE, JSON_ROW, NULL_ON_ERROR, SUBQUERY_COLUMN};
 pub(crate) use overloads::DeclaredType;

@@ -67,10 +67,11 @@ fn format_query(definition: &Definition) -> Result<String, NameCollision> {
             )
         })
         .collect();
-    Ok(format!(
-        "    class {name}({parameters}) : muster.Query<{name}_Row>({call}, ::{name}_Row)\n\n    \
+    Ok(definition.format_comment("    /** ", " */")
+        + &format!(
+            "    class {name}({parameters}) : muster.Query<{name}_Row>({call}, ::{name}_Row)\n\n    \
          data class {name}_Row(val source_row: muster.Row) {{\n{getters}    }}\n\n"
-    ))
+        ))
 }
 
 fn format_mutation(definition: &Definition) -> Result<String, NameCollision> {

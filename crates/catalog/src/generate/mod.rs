@@ -67,6 +67,15 @@ struct Definition {
     /// The parameters that are not claims.
     arguments: Vec<Member>,
     columns: Vec<Member>,
+    is_reexecuted: bool,
+}
+
+impl Definition {
+    /// Its documentation comment, which is empty unless pending writes affect it in another way than usual.
+    fn format_comment(&self, start: &str, end: &str) -> String {
+        let text = "Re-executed: a pending write adds no row and updates no computed value, and the result awaits confirmation.";
+        if self.is_reexecuted { format!("{start}{text}{end}\n") } else { String::new() }
+    }
 }
 
 struct Member {
@@ -126,8 +135,12 @@ fn describe_query(catalog: &Catalog, plan: &QueryPlan) -> Definition {
         });
     let conditions =
         plan.sources.iter().flat_map(|source| source.filter.iter().chain(&source.residual));
-    let nullable = find_null_tests(conditions.chain(plan.fields.iter().map(|field| &field.expr)));
+    let mut nullable =
+        find_null_tests(conditions.chain(plan.fields.iter().map(|field| &field.expr)));
+    nullable
+        .extend(plan.reexecution.iter().flat_map(|reexecution| &reexecution.nullable_parameters));
     Definition {
+        is_reexecuted: plan.reexecution.is_some(),
         name: plan.name.clone(),
         arguments: describe_arguments(&plan.parameters, &nullable, &[]),
         columns: columns.collect(),
@@ -144,6 +157,7 @@ fn describe_composed_query(catalog: &Catalog, query: &ComposedQuery) -> Definiti
         is_attachment: false,
     });
     Definition {
+        is_reexecuted: false,
         name: query.name.clone(),
         arguments: describe_arguments(&query.parameters, &nullable, &[]),
         columns: columns.collect(),
@@ -169,7 +183,7 @@ fn describe_mutation(catalog: &Catalog, plan: &MutationPlan) -> Definition {
     let attachments =
         plan.list_attachment_parameters(&catalog.attachment_columns).unwrap_or_default();
     let arguments = describe_arguments(&plan.parameters, &nullable, &attachments);
-    Definition { name: plan.name.clone(), arguments, columns: Vec::new() }
+    Definition { is_reexecuted: false, name: plan.name.clone(), arguments, columns: Vec::new() }
 }
 
 /// An argument may be NULL if it is stored in a nullable column or tested for NULL.

@@ -108,8 +108,9 @@ fn format_call(definition: &Definition, is_query: bool) -> Result<String, NameCo
         false => ("Mutation", String::new()),
     };
     Ok(format!(
-        "\n    #[derive(Clone, Debug, typed::serde::Serialize)]\n    {SERDE_CRATE}\n    pub struct {name} {{\n{}    }}\n\n    \
+        "\n{}    #[derive(Clone, Debug, typed::serde::Serialize)]\n    {SERDE_CRATE}\n    pub struct {name} {{\n{}    }}\n\n    \
          impl typed::{trait_name} for {name} {{\n        const NAME: &'static str = {sql_name:?};\n{row_items}    }}\n",
+        definition.format_comment("    /// ", ""),
         lines.collect::<String>()
     ))
 }

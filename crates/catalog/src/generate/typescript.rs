@@ -30,7 +30,8 @@ fn format_definition(definition: &Definition, is_query: bool) -> String {
         false => format!("defineMutation<{arguments}>"),
     };
     let identifier = require_letter(definition.name.to_lower_camel_case(), 'n');
-    format!("  {identifier}: muster.{call}({}),\n", quote_string(&definition.name))
+    definition.format_comment("  /** ", " */")
+        + &format!("  {identifier}: muster.{call}({}),\n", quote_string(&definition.name))
 }
 
 fn format_object(members: &[Member], is_input: bool) -> String {

@@ -51,6 +51,9 @@ impl Overload {
 
     /// Whether the query `name` has an operation that may resolve to it, if the plan was compiled without it.
     pub fn may_affect_query(&self, catalog: &Catalog, name: &str) -> bool {
+        if catalog.find_query(name).is_some_and(|plan| plan.reexecution.is_some()) {
+            return true;
+        }
         let is_candidate = self.has_domain || self.parameter_types.iter().any(is_native_type);
         list_operations(catalog, name).iter().any(|operation| {
             (self.is_cast() || operation.has_name(&self.name))

@@ -45,6 +45,20 @@ pub(crate) struct CompiledQuery {
     pub restriction: Restriction,
 }
 
+impl CompiledQuery {
+    /// No derived query can read its result.
+    pub fn from_reexecuted_plan(plan: QueryPlan) -> Self {
+        Self {
+            result_table: TableSchema::from_columns(QualifiedName::new("", &plan.name), Vec::new()),
+            plan,
+            warnings: Vec::new(),
+            replaced_policies: Vec::new(),
+            has_declared_inputs: false,
+            restriction: Restriction::None,
+        }
+    }
+}
+
 /// The parameters of `definition` must start with those of `parent`. Adds the columns on which
 /// the query's restrictions rely to `references`.
 pub(crate) fn compile_query<'a>(
@@ -155,6 +169,7 @@ pub(crate) fn compile_select<'a>(
         parent: parent.map(|parent| parent.plan.id),
         hashing: None,
         generated_columns,
+        reexecution: None,
         derived_orders: Vec::new(),
         spare_count: definition.annotations.spare_count,
     };

@@ -98,6 +98,11 @@ async fn explain(
         })?;
         values.push(Value::from_json(&parameter.value_type, json).context(name)?);
     }
+    anyhow::ensure!(
+        plan.reexecution.is_none(),
+        "{} is re-executed, so only its SQL explains a row; run that",
+        plan.name
+    );
     let table = &plan.sources[0].table;
     let columns: Vec<_> = table.key.iter().map(|&index| &table.columns[index]).collect();
     let names: Vec<&str> = columns.iter().map(|column| &*column.name).collect();

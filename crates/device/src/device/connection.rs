@@ -157,6 +157,7 @@ impl Device {
             ServerMessage::LinkPositions(positions) => {
                 self.queries.receive_link_positions(positions)
             }
+            ServerMessage::ResultTimes(times) => self.queries.receive_result_times(times),
             ServerMessage::RequestSummary(ids) => {
                 self.update_queries(|queries, _| queries.send_summaries(&ids))?
             }

@@ -159,8 +159,11 @@ fn only_admits_rows(plan: &QueryPlan, parameter_index: usize) -> bool {
     let required_sources = (0..plan.sources.len()).filter(|&index| {
         plan.sources[index].link.as_ref().is_none_or(|link| link.kind == LinkKind::InnerJoin)
     });
-    use_count
-        == required_sources.map(|index| count_positive_uses(plan, index, &parameter)).sum::<usize>()
+    plan.reexecution.is_none()
+        && use_count
+            == required_sources
+                .map(|index| count_positive_uses(plan, index, &parameter))
+                .sum::<usize>()
 }
 
 /// Counts the `= ANY (parameter)` in a source's conditions that only AND, OR and EXISTS enclose.

@@ -33,6 +33,7 @@ const VERDICT_TIMEOUT_MAX: Duration = Duration::from_secs(2);
 pub(super) struct StagedCheckpoint {
     position: Position,
     time_ms: u64,
+    result_times: Vec<muster_protocol::ResultTime>,
     pub watermark: MutationId,
     rejections: BTreeMap<MutationId, Rejection>,
     /// The queries that the last checkpoint named.
@@ -131,6 +132,7 @@ impl Queries {
             connection.staged = Some(StagedCheckpoint {
                 position,
                 time_ms,
+                result_times: std::mem::take(&mut connection.result_times),
                 watermark,
                 rejections,
                 query_ids,
@@ -239,8 +241,15 @@ impl Queries {
         log: &mut WriteLog,
         staged: StagedCheckpoint,
     ) -> Result<(), Error> {
-        let StagedCheckpoint { position, time_ms, watermark, rejections, mut query_ids, .. } =
-            staged;
+        let StagedCheckpoint {
+            position,
+            time_ms,
+            result_times,
+            watermark,
+            rejections,
+            mut query_ids,
+            ..
+        } = staged;
         let is_replay = watermark < log.get_verdicts().decided_id;
         self.store.finish_batch()?;
         let reports = self.run_with_reserved_space(log, |queries, log| {
@@ -270,6 +279,7 @@ impl Queries {
         if is_replay || result.is_err() {
             self.show_verdicts(log, rejected_ids);
         } else {
+            self.apply_result_times(&result_times);
             self.store_staged_confirmations(log);
         }
         set_ids.into_iter().for_each(|id| self.overlay.remove_query(id));

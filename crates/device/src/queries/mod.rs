@@ -14,6 +14,7 @@ mod keys;
 mod memberships;
 mod node_clock;
 mod ordinals;
+mod result_times;
 mod results;
 mod set_reads;
 mod sets;
@@ -126,6 +127,8 @@ struct ConnectionState {
     /// The node sends nothing until the token is refreshed, so no result is current.
     is_paused: bool,
     staged: Option<StagedCheckpoint>,
+    /// Those of the next checkpoint.
+    result_times: Vec<muster_protocol::ResultTime>,
     set_inbox: SetInbox,
 }
 

@@ -90,6 +90,7 @@ fn declared_lengths_and_nesting_are_bounded() {
 #[test]
 fn an_entry_key_has_the_key_fields_in_key_order() {
     let plan = QueryPlan {
+        reexecution: None,
         id: DefinitionId::default(),
         name: "query".into(),
         parameters: Vec::new(),

@@ -9,10 +9,11 @@ mod plans;
 mod policies;
 mod retyping;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use muster_catalog::ExecutableQuery;
 use muster_plan::{Catalog, CompiledPolicies, DefinitionId, QualifiedName, QueryPlan, Type};
 use tokio::sync::watch;
 use tokio_postgres::Client;
@@ -91,6 +92,8 @@ pub struct Adaptations {
     /// By the id of a deployed query: those of every catalog.
     device_columns: HashMap<DefinitionId, DeviceColumns>,
     enum_types: Vec<Type>,
+    /// By the id of a re-executed query: its statement in the newest deployment that has it.
+    executables: HashMap<DefinitionId, ExecutableQuery>,
     /// By the id of a query: why [`earlier_plans`] fails it.
     problems: HashMap<DefinitionId, String>,
     /// The problems of the queries that are not retired.
@@ -114,7 +117,7 @@ impl Adaptations {
         for row in client.query(ENUMS_SQL, &[]).await? {
             enum_types.push(row.try_get::<_, Json<TypeDescription>>(0)?.0.to_type());
         }
-        let sql = "SELECT id, collations, retired_deployment IS DISTINCT FROM deployment FROM muster.catalogs";
+        let sql = "SELECT id, collations, retired_deployment IS DISTINCT FROM deployment, source -> 'executables' FROM muster.catalogs";
         let rows = client.query(sql, &[]).await?;
         let sql = "SELECT ARRAY(SELECT id FROM muster.definitions WHERE decision = 'retire')";
         let retired = client.query_one(sql, &[]).await?;
@@ -136,6 +139,12 @@ impl Adaptations {
                 continue;
             };
             let Json::<Vec<CompiledCollation>>(compiled) = row.try_get(1)?;
+            let executables: Option<Json<BTreeMap<String, ExecutableQuery>>> = row.try_get(3)?;
+            for (name, executable) in executables.into_iter().flat_map(|json| json.0) {
+                adaptations
+                    .executables
+                    .extend(catalog.find_query(&name).map(|plan| (plan.id, executable)));
+            }
             // The newest deployment of a query has shown that its SQL still gives that plan.
             for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
                 let requirements = collations::list_requirements(catalog, plan, &compiled);
@@ -212,6 +221,21 @@ impl Adaptations {
         self.declarations.get(&self.get_deployed_id(plan.id))?.get(&plan.sources[index].table.name)
     }
 
+    /// Whether the overloads have changed since this was loaded, given the current `facts` of table `name`.
+    pub(crate) fn has_other_overloads(&self, name: &QualifiedName, facts: &TableFacts) -> bool {
+        self.tables
+            .get(name)
+            .is_some_and(|(_, known)| known.overload_version != facts.overload_version)
+    }
+
+    /// The statement of the re-executed query `plan`, or why it must not run.
+    pub(crate) fn get_executable(&self, plan: &QueryPlan) -> Result<&ExecutableQuery, String> {
+        self.problems.get(&plan.id).cloned().map_or(Ok(()), Err)?;
+        self.executables
+            .get(&plan.id)
+            .ok_or_else(|| "its deployment has no statement for it; run muster deploy".into())
+    }
+
     /// Fails unless `plan` is correct for `facts`, which are those of its source `index`.
     pub(crate) fn check_plan(
         &self,
@@ -228,11 +252,7 @@ impl Adaptations {
             .and_then(|()| labels.try_for_each(|label| label.check(name, facts, &self.enum_types)))
             .and_then(|()| self.problems.get(&plan.id).cloned().map_or(Ok(()), Err))
             .map_err(|problem| Error::UnsupportedTable { table: name.to_string(), problem })?;
-        let has_other_overloads = self
-            .tables
-            .get(name)
-            .is_some_and(|(_, known)| known.overload_version != facts.overload_version);
-        if has_other_overloads
+        if self.has_other_overloads(name, facts)
             || plans::is_outdated(plan, self.device_columns.get(&deployed_id), name, facts)
         {
             Err(Error::OutdatedPlan)

@@ -12,7 +12,7 @@ use muster_catalog::{
     find_unsafe_definitions, load_schema,
 };
 use muster_plan::{
-    Catalog, DefinitionId, MutationPlan, Name, QualifiedName, Statement, quote_literal,
+    Catalog, DefinitionId, MutationPlan, Name, QualifiedName, QueryPlan, Statement, quote_literal,
 };
 use tokio_postgres::Client;
 
@@ -202,11 +202,14 @@ impl DefinitionStates {
         plans.map(|plan| &**plan).filter(|plan| !self.is_retired(plan.id))
     }
 
-    /// The tables that served queries read, with repetitions. The source of a derived query is not a table.
-    pub(super) fn iter_query_tables(&self) -> impl Iterator<Item = &QualifiedName> {
+    pub(super) fn iter_served_queries(&self) -> impl Iterator<Item = &QueryPlan> {
         let plans = self.catalogs.iter().flat_map(|catalog| &catalog.queries);
-        let served = plans.filter(|plan| plan.parent.is_none() && !self.is_retired(plan.id));
-        served.flat_map(|plan| &plan.sources).map(|source| &source.table.name)
+        plans.map(|plan| &**plan).filter(|plan| !self.is_retired(plan.id))
+    }
+
+    /// The tables that served queries read, with repetitions.
+    pub(super) fn iter_query_tables(&self) -> impl Iterator<Item = &QualifiedName> {
+        self.iter_served_queries().flat_map(QueryPlan::iter_read_tables)
     }
 
     /// The definitions that a deployment of `catalog` can be told to keep or to retire.

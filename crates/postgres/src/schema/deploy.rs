@@ -88,7 +88,8 @@ pub async fn create_deployment_sql(
 /// The schema and the name of each table that `catalog` reads, as SQL arguments. So are those of the
 /// earlier catalogs that a deployment can repair, as after a table was created again.
 async fn list_table_arguments(client: &Client, catalog: &Catalog) -> Result<Vec<String>, Error> {
-    let mut names = BTreeSet::from_iter(list_query_tables(catalog).map(|table| &table.name));
+    let mut names =
+        BTreeSet::from_iter(catalog.queries.iter().flat_map(|plan| plan.iter_read_tables()));
     let (mut states, mut rows) = (DefinitionStates::default(), Vec::new());
     if read_version(client).await? > 0 {
         let sql = "SELECT schema_name, table_name FROM muster.table_states WHERE problem LIKE '%run muster deploy'";
@@ -146,7 +147,14 @@ fn create_catalog_sql(
 /// the generated columns that it has computed.
 fn create_calls_sql(catalog: &Catalog) -> String {
     let plans = catalog.queries.iter().filter(|plan| has_sql_expression(plan));
-    let names = BTreeSet::from_iter(plans.map(|plan| &plan.sources[0].table.name));
+    let mut names = BTreeSet::from_iter(plans.map(|plan| &plan.sources[0].table.name));
+    names.extend(
+        catalog
+            .queries
+            .iter()
+            .filter(|plan| plan.reexecution.is_some())
+            .flat_map(|plan| plan.iter_read_tables()),
+    );
     let format_update = |name: &QualifiedName| {
         format!(
             "UPDATE muster.tables SET has_calls = true WHERE (schema_name, table_name) = ({});\n",
@@ -197,9 +205,9 @@ pub(crate) async fn load_stored_catalogs(client: &Client) -> Result<Vec<Catalog>
     catalogs.collect::<Result<_, _>>().map_err(|error| Error::InvalidCatalog(error.to_string()))
 }
 
-/// The tables that nodes read. The source of a derived query is not a table.
+/// The tables whose rows nodes fetch. The source of a derived or re-executed query is not a table.
 pub(super) fn list_query_tables(catalog: &Catalog) -> impl Iterator<Item = &muster_plan::Table> {
     (catalog.queries.iter())
-        .filter(|plan| plan.parent.is_none())
+        .filter(|plan| plan.parent.is_none() && plan.reexecution.is_none())
         .flat_map(|plan| plan.sources.iter().map(|source| &source.table))
 }

@@ -47,7 +47,10 @@ pub(super) async fn list_application_grants(
         schema: row.get::<_, &str>(0).into(),
         name: row.get::<_, &str>(1).into(),
     });
-    for table in states.iter_query_tables().cloned().chain(lookups).chain(bound) {
+    let reexecutions =
+        Vec::from_iter(states.iter_served_queries().flat_map(|plan| &plan.reexecution));
+    let views = reexecutions.iter().flat_map(|reexecution| &reexecution.views);
+    for table in states.iter_query_tables().chain(views).cloned().chain(lookups).chain(bound) {
         privileges.entry(table).or_default().insert("SELECT");
     }
     for statement in statements() {
@@ -61,9 +64,8 @@ pub(super) async fn list_application_grants(
         });
     }
     let mut grants = Vec::new();
-    for name in
-        BTreeSet::from_iter(mutations.iter().flat_map(|own| &own.policy_role).map(|own| &own.name))
-    {
+    let roles = mutations.iter().flat_map(|own| &own.policy_role).map(|own| &own.name);
+    for name in BTreeSet::from_iter(roles.chain(reexecutions.iter().flat_map(|own| &own.role))) {
         if client
             .query_opt("SELECT FROM pg_roles WHERE rolname::text = $1", &[name])
             .await?

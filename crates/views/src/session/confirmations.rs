@@ -61,6 +61,8 @@ impl EngineSession {
             let view = registry.get_view(subscription.view);
             if !view.is_some_and(|view| view.is_ready() && subscription.has_latest(view)) {
                 confirmation.behind.push(subscription.id);
+            } else {
+                confirmation.sets.extend(self.confirm_result(subscription, registry));
             }
         }
         for set in &self.sets {

@@ -1,6 +1,7 @@
 //! One connected device: what it has, and when it gets its next checkpoint.
 
 mod confirmations;
+mod reexecuted;
 mod set_subscription;
 mod sets;
 
@@ -90,6 +91,10 @@ impl EngineSession {
             is_behind: true,
             is_transferring: false,
             link_position: None,
+            is_reexecuted: registry
+                .get_view(view)
+                .is_some_and(|view| view.program.plan.reexecution.is_some()),
+            required_position: None,
         });
     }
 
@@ -201,6 +206,7 @@ impl EngineSession {
         }
         let Some(rejection_version) = self.verdicts.refresh(registry) else { return (None, None) };
         self.verdicts.set_epoch(position.epoch);
+        self.raise_required_positions(position);
         #[cfg(feature = "test-faults")]
         if options.faults.send_unready_view_as_empty
             && let Some(checkpoint) =
@@ -314,6 +320,7 @@ impl EngineSession {
         let has_confirmed = self.has_confirmed_list();
         let unready = self.subscriptions.iter().zip(is_ready).filter(|(_, is_ready)| !**is_ready);
         let timeouts = unready.filter_map(|(subscription, _)| match subscription.base {
+            _ if subscription.is_reexecuted => None,
             _ if subscription.is_transferring || (has_confirmed && subscription.is_behind) => None,
             Base::Absent => Some(options.first_hydration_timeout),
             _ => Some(options.checkpoint_timeout),

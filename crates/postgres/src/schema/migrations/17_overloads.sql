@@ -28,6 +28,9 @@ functions AS (
         UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_enum
+        -- A re-executed query can read any view.
+        UNION ALL SELECT unnest(ARRAY[r.xmin, c.xmin]) FROM pg_rewrite AS r JOIN pg_class AS c ON c.oid = ev_class JOIN pg_namespace AS n ON n.oid = relnamespace
+        WHERE r.oid >= 16384 AND relkind = 'v' AND nspname !~ '^(muster$|pg_temp)'
         UNION ALL SELECT xmin FROM pg_ts_config_map UNION ALL SELECT xmin FROM pg_ts_dict) AS definitions),
 -- What PostgreSQL can prefer to another operator, function or cast. Only a delegated call can use a
 -- function whose name no built-in one has.

@@ -1,0 +1,73 @@
+//! Checks a statement in which the rows of a subquery are no single relation's.
+
+use std::collections::BTreeSet;
+
+use super::analysis::{Analysis, Facts, Statement};
+use super::{Access, References, check_relations};
+use crate::diagnostic::Result;
+
+/// A relation that reads no table itself, such as the result of a UNION or of a subquery with a LIMIT. A
+/// condition on it does not restrict the relations from which its rows come.
+pub(crate) struct DerivedRelation {
+    pub relation: usize,
+    /// It is restricted if all these are. `None` if its rows can also have another origin.
+    pub sources: Option<Vec<usize>>,
+    /// For the earlier rows of a recursive query: the relations of its later rows. By induction, their
+    /// restriction may rest on this relation's.
+    pub recursive_sources: Vec<usize>,
+}
+
+/// Like [`super::check_query_access`], for a statement with `derived` relations. It skips the `exempt` ones.
+pub(crate) fn check_resolved_access<'a>(
+    access: &Access,
+    statement: &Statement<'a>,
+    derived: &[DerivedRelation],
+    exempt: &BTreeSet<usize>,
+    references: &mut References<'a>,
+) -> Result<()> {
+    if access.annotations.is_public {
+        return Ok(());
+    }
+    let initial_facts = Facts { accepts_public_rows: true, ..access.create_facts() };
+    // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
+    let mut unused = References::default();
+    let mut analysis = Analysis { statement, accepts_roles: false, references: &mut unused };
+    let accepts_roles = find_restrictions(&mut analysis, &initial_facts, derived).1.is_empty();
+    let mut analysis = Analysis { statement, accepts_roles, references };
+    let (facts, mut restricted) = find_restrictions(&mut analysis, &initial_facts, derived);
+    restricted.extend(derived.iter().map(|own| own.relation).chain(exempt.iter().copied()));
+    check_relations(access, &analysis, &facts, &restricted, false)
+}
+
+/// Returns the facts of the outermost block, and the restricted relations.
+fn find_restrictions<'a>(
+    analysis: &mut Analysis<'_, 'a>,
+    initial_facts: &Facts<'a>,
+    derived: &[DerivedRelation],
+) -> (Facts<'a>, BTreeSet<usize>) {
+    let mut candidates = Vec::from_iter(derived);
+    let (mut assumed, mut restricted) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        let facts =
+            analysis.derive_facts(Facts { relations: assumed.clone(), ..initial_facts.clone() });
+        restricted.extend(analysis.find_restricted_relations(&facts));
+        let are_restricted =
+            |sources: &Vec<usize>| sources.iter().all(|source| restricted.contains(source));
+        let assumed_count = assumed.len();
+        let proven =
+            candidates.iter().filter(|own| own.sources.as_ref().is_some_and(are_restricted));
+        assumed.extend(proven.map(|own| own.relation));
+        if assumed.len() > assumed_count {
+            continue;
+        }
+        // An induction whose step fails proves nothing, and neither does what rests on it.
+        let candidate_count = candidates.len();
+        candidates.retain(|own| {
+            !assumed.contains(&own.relation) || are_restricted(&own.recursive_sources)
+        });
+        if candidates.len() == candidate_count {
+            return (facts, restricted);
+        }
+        (assumed, restricted) = Default::default();
+    }
+}

@@ -1,0 +1,344 @@
+//! Compiles a SELECT that no node can maintain to a plan that PostgreSQL runs again.
+//!
+//! Nothing here parses the SQL. PostgreSQL analyzes it (`resolution`), and its `tree` becomes the relations and
+//! conditions of the access check (`translation`, `set_operations`, `values`, `calls`), which also give the read set.
+
+mod calls;
+mod resolution;
+mod set_operations;
+mod translation;
+mod tree;
+mod values;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_plan::{
+    Column, Expr, Parameter, QualifiedName, QueryPlan, Reexecution, RowOrigin, Table, TableRead,
+    Type,
+};
+use serde::{Deserialize, Serialize};
+use sqlparser::tokenizer::Token;
+
+pub use self::resolution::Dependencies;
+pub(crate) use self::resolution::{ResolvedStatement, resolve_query};
+use self::translation::{Context, Translator, create_block};
+use self::values::Value;
+use crate::access::{References, Statement, check_resolved_access};
+use crate::annotations::{REPLACES_POLICIES, SPARE_ROWS};
+use crate::binder::{Block, CLOCK_LITERALS};
+use crate::definition::ParsedDefinition;
+use crate::diagnostic::{Problem, Result};
+use crate::query::check_name;
+use crate::schema::{CLOCK_TABLE, ColumnDefault, Schema};
+use crate::source::tokenize;
+
+/// What a node needs to run a re-executed query. A deployment stores it, and devices do not receive it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExecutableQuery {
+    /// It takes the plan's first `parameter_count` parameters as texts, and returns the plan's result columns.
+    pub sql: String,
+    pub parameter_count: usize,
+    /// The name and the value of each setting that the result can depend on.
+    pub settings: Vec<(String, String)>,
+    pub dependencies: Dependencies,
+    /// It calls a function whose tables only its locks show.
+    pub has_hidden_reads: bool,
+    /// An argument can end a pattern of LIKE. If that is an escape character, PostgreSQL reports it only for a text
+    /// that matches the rest, which would reveal the text.
+    pub has_pattern_argument: bool,
+}
+
+pub(crate) struct ReexecutedQuery {
+    /// It has no id and no cause yet.
+    pub plan: QueryPlan,
+    pub executable: ExecutableQuery,
+    /// With the types that PostgreSQL has inferred.
+    pub statement_parameters: Vec<Parameter>,
+}
+
+/// Returns `None` until PostgreSQL has resolved the statement of `definition`.
+pub(crate) fn compile_reexecuted_query<'a>(
+    schema: &'a Schema,
+    definition: &ParsedDefinition,
+    references: &mut References<'a>,
+) -> Option<Result<ReexecutedQuery>> {
+    let text = &definition.statements[0].0;
+    let answer = schema.probes.resolve_query(&text.sql, definition.annotations.role.as_deref())?;
+    let refuse = |objection| Problem::new(text.get_line(0), objection, "");
+    Some(
+        answer
+            .map_err(refuse)
+            .and_then(|statement| compile_statement(schema, definition, &statement, references)),
+    )
+}
+
+fn compile_statement<'a>(
+    schema: &'a Schema,
+    definition: &ParsedDefinition,
+    resolved: &ResolvedStatement,
+    references: &mut References<'a>,
+) -> Result<ReexecutedQuery> {
+    let (text, annotations) = (&definition.statements[0].0, &definition.annotations);
+    let line = text.get_line(0);
+    let types = (0..definition.parameter_names.len())
+        .map(|index| Some(resolved.parameter_types.get(index)?.1.clone()));
+    let statement_parameters = definition.create_parameters(&Vec::from_iter(types))?;
+    let convert_parameter =
+        |own: &Parameter| Parameter { value_type: get_device_type(&own.value_type), ..own.clone() };
+    let parameters = Vec::from_iter(statement_parameters.iter().map(convert_parameter));
+    let arguments = parameters
+        .iter()
+        .enumerate()
+        .map(|(index, own)| Value::from_parameter(index, own.is_claim));
+    let context = Context { arguments: arguments.collect(), ..Context::default() };
+
+    let mut translator =
+        Translator::new(schema, resolved, parameters, annotations.role.is_some(), line);
+    let mut root = create_block();
+    let [query] = resolved.trees.as_slice() else { return Err(translator.refuse_form()) };
+    let values = translator.add_query(query, None, &context, &mut root)?;
+    translator.push_conditions_into_branches(&root);
+    check_definition(definition, &translator)?;
+    let reads = list_reads(&translator, &root);
+    if reads.is_empty() {
+        return Err(Problem::new(line, "the query reads no table", "select columns from a table"));
+    }
+    let mut names = Vec::new();
+    let mut columns = Vec::new();
+    for ((name, value_type), value) in resolved.columns.iter().zip(&values) {
+        let name =
+            check_name(Some(name.clone()).filter(|name| name != "?column?"), &mut names, line)?;
+        columns.push(Column {
+            name,
+            value_type: get_device_type(value_type),
+            is_nullable: value.is_nullable,
+        });
+    }
+    let origins = list_origins(&translator, &values, &resolved.columns);
+
+    let Translator {
+        parameters,
+        relations,
+        blocks,
+        derived_relations,
+        exempt_relations,
+        effects,
+        ..
+    } = translator;
+    let statement = Statement {
+        schema,
+        relations,
+        subqueries: blocks,
+        block: root,
+        excluded: None,
+        generated: Vec::new(),
+        unordered_columns: BTreeSet::new(),
+        parameter_types: parameters.iter().map(|own| Some(own.value_type.clone())).collect(),
+    };
+    let mut access = definition.get_access();
+    let claims = parameters.iter().enumerate().filter(|(_, own)| own.is_claim);
+    access.claims = claims.map(|(index, own)| (index, own.name.to_string())).collect();
+    check_resolved_access(&access, &statement, &derived_relations, &exempt_relations, references)?;
+
+    let views = resolved.relations.values().filter(|relation| relation.view.is_some());
+    let reexecution = Reexecution {
+        sql: text.sql.clone(),
+        role: annotations.role.clone(),
+        reads,
+        views: BTreeSet::from_iter(views.map(|view| view.name.clone())).into_iter().collect(),
+        origins,
+        nullable_parameters: effects.nullable_parameters.into_iter().collect(),
+        cause: String::new(),
+    };
+    let executable = ExecutableQuery {
+        sql: create_executable_sql(resolved),
+        parameter_count: statement_parameters.len(),
+        settings: resolved.settings.clone(),
+        dependencies: resolved.dependencies.clone(),
+        has_hidden_reads: effects.has_hidden_reads,
+        has_pattern_argument: effects.has_pattern_argument,
+    };
+    let plan =
+        QueryPlan::create_reexecuted(&definition.source.name, parameters, columns, reexecution);
+    Ok(ReexecutedQuery { plan, executable, statement_parameters })
+}
+
+/// Checks what does not depend on the statement's conditions.
+fn check_definition(definition: &ParsedDefinition, translator: &Translator) -> Result<()> {
+    let (sql, annotations) = (&definition.statements[0].0.sql, &definition.annotations);
+    let has_literal =
+        |sql: &str, word: &str| sql.to_lowercase().contains(&muster_plan::quote_literal(word));
+    if let Some(word) = CLOCK_LITERALS
+        .iter()
+        .find(|word| has_literal(sql, word) && !has_literal(&translator.statement.sql, word))
+    {
+        return Err(translator.refuse(
+            format!("'{word}' would keep the time of the deployment"),
+            "use now() or current_date",
+        ));
+    }
+    if annotations.spare_count.is_some() {
+        return Err(translator.refuse(
+            format!("\"-- {SPARE_ROWS}:\" does not apply to a re-executed query"),
+            "remove it",
+        ));
+    }
+    let replaced_tables = definition.check_annotations(&Vec::from_iter(&translator.relations))?;
+    if annotations.role.is_some() && !replaced_tables.is_empty() {
+        let message = format!(
+            "PostgreSQL applies all policies of the query's role, despite \"-- {REPLACES_POLICIES}:\""
+        );
+        return Err(translator.refuse(message, "remove that line"));
+    }
+    Ok(())
+}
+
+/// A device gets an enum as its label, so that a new label needs no new plan, and any type that it lacks as a text.
+fn get_device_type(value_type: &Type) -> Type {
+    match value_type {
+        Type::Enum(_) | Type::Char(_) | Type::Other(_) => Type::Text(None),
+        Type::Array(element) => Type::Array(get_device_type(element).into()),
+        other => other.strip_modifier(),
+    }
+}
+
+/// A projection keeps the order of its subquery.
+fn create_executable_sql(resolved: &ResolvedStatement) -> String {
+    let (mut body, mut start) = (String::new(), 0);
+    for (token, range) in tokenize(&resolved.sql).0 {
+        if let Token::Placeholder(text) = &token.token
+            && let Some(Ok(number)) = text.strip_prefix('$').map(str::parse::<usize>)
+        {
+            let type_name = resolved.parameter_types[number - 1].0.to_sql();
+            body += &format!("{}(CAST({text} AS {type_name}))", &resolved.sql[start..range.start]);
+            start = range.end;
+        }
+    }
+    body += &resolved.sql[start..];
+    let names = Vec::from_iter((0..resolved.columns.len()).map(|index| format!("c{index}")));
+    let columns =
+        resolved.columns.iter().zip(&names).map(|((_, value_type), name)| match value_type {
+            // A cast would not be the type's own text form.
+            Type::Enum(_) | Type::Char(_) | Type::Other(_) => {
+                format!(
+                    "CASE pg_catalog.num_nulls({name}) WHEN 0 THEN pg_catalog.concat({name}) END"
+                )
+            }
+            _ => format!("CAST({name} AS {})", get_device_type(value_type).to_sql()),
+        });
+    format!(
+        "SELECT {} FROM ({body}) AS result ({})",
+        Vec::from_iter(columns).join(", "),
+        names.join(", ")
+    )
+}
+
+fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
+    let create_whole_read = |table: &QualifiedName| TableRead {
+        table: table.clone(),
+        columns: None,
+        equalities: Vec::new(),
+    };
+    let mut reads = BTreeSet::from_iter(
+        translator.effects.declared_tables.iter().map(|table| create_whole_read(&table.name)),
+    );
+    reads.extend(translator.effects.reads_clock.then(|| create_whole_read(&CLOCK_TABLE.name)));
+    for block in translator.blocks.iter().chain([root]) {
+        for &index in &block.relations {
+            let relation = &translator.relations[index];
+            let columns = Vec::from_iter(
+                translator.used_columns[&index].iter().map(|&own| &relation.table.columns[own]),
+            );
+            // The change stream does not carry a generated column.
+            let is_streamed =
+                columns.iter().all(|column| column.default != ColumnDefault::Generated);
+            let conjuncts = block.conjuncts.iter().chain(relation.left_join.iter().flatten());
+            let equalities = conjuncts.flat_map(Expr::iter_equal_sides).filter_map(|sides| {
+                let (Expr::Column(column), &Expr::Parameter(parameter)) = sides else {
+                    return None;
+                };
+                let schema =
+                    relation.table.columns.get(column.column).filter(|_| column.source == index)?;
+                let types = [
+                    get_device_type(schema.value_type.as_ref()?),
+                    translator.parameters[parameter].value_type.clone(),
+                ];
+                let has_equal_bytes = types.iter().all(Type::is_integer)
+                    || (types[0] == types[1]
+                        && matches!(
+                            schema.value_type,
+                            Some(
+                                Type::Text(_)
+                                    | Type::Enum(_)
+                                    | Type::Uuid
+                                    | Type::Date
+                                    | Type::Bool
+                            )
+                        ));
+                (has_equal_bytes && schema.default != ColumnDefault::Generated)
+                    .then(|| (schema.name.clone(), parameter))
+            });
+            reads.insert(TableRead {
+                table: relation.table.name.clone(),
+                columns: is_streamed
+                    .then(|| columns.iter().map(|column| column.name.clone()).collect()),
+                equalities: BTreeSet::from_iter(equalities).into_iter().collect(),
+            });
+        }
+    }
+    reads.into_iter().collect()
+}
+
+/// `values` and `columns` are the result's.
+fn list_origins(
+    translator: &Translator,
+    values: &[Value],
+    columns: &[(String, Type)],
+) -> Vec<RowOrigin> {
+    // The rows of a derived relation with one source are that source's.
+    let find_row_source = |mut relation: usize| {
+        while let Some(derived) =
+            translator.derived_relations.iter().find(|own| own.relation == relation)
+        {
+            match derived.sources.as_deref()? {
+                &[source] => relation = source,
+                _ => break,
+            }
+        }
+        Some(relation)
+    };
+    let mut origins = BTreeMap::<usize, RowOrigin>::new();
+    for (index, (value, (_, result_type))) in values.iter().zip(columns).enumerate() {
+        let Some((column, source)) =
+            value.find_column().and_then(|own| Some((own, find_row_source(own.source)?)))
+        else {
+            continue;
+        };
+        let table = translator.relations[source].table;
+        let schema = &table.columns[column.column];
+        let has_result_type = |own: &Type| {
+            !matches!(own, Type::Char(_)) && own.strip_modifier() == result_type.strip_modifier()
+        };
+        let Some(value_type) = schema.value_type.clone().filter(has_result_type) else { continue };
+        let origin = origins.entry(source).or_insert_with(|| RowOrigin {
+            table: Table { name: table.name.clone(), columns: Vec::new(), key: Vec::new() },
+            result_columns: Vec::new(),
+            is_required: !value.is_null_extended,
+        });
+        origin.table.columns.push(Column {
+            name: schema.name.clone(),
+            value_type,
+            is_nullable: schema.is_nullable,
+        });
+        origin.result_columns.push(index);
+    }
+    let add_key = |(source, mut origin): (usize, RowOrigin)| {
+        let table = translator.relations[source].table;
+        let find_column = |&key: &usize| {
+            origin.table.columns.iter().position(|own| own.name == table.columns[key].name)
+        };
+        origin.table.key = table.primary_key.iter().map(find_column).collect::<Option<_>>()?;
+        (!origin.table.key.is_empty()).then_some(origin)
+    };
+    origins.into_iter().filter_map(add_key).collect()
+}

@@ -1,0 +1,387 @@
+//! Has PostgreSQL resolve a statement, and the views, functions and policies that it reaches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_plan::{Name, QualifiedName, Type};
+use tokio_postgres::types::Type as PostgresType;
+use tokio_postgres::{Client, Error, GenericClient};
+
+use super::tree::Tree;
+use crate::probes::{SETTINGS_SQL, convert_type, get_name, read_objection};
+use crate::schema_loader::PRINT_SETTINGS_SQL;
+
+/// Lower OIDs are those of PostgreSQL's own objects.
+pub(super) const FIRST_USER_OID: u32 = 16384;
+/// The fields of a node that have the OID of a function.
+pub(super) const FUNCTION_FIELDS: [&str; 4] = ["funcid", "opfuncid", "aggfnoid", "winfnoid"];
+const TOO_DEEP: &str = "the statement is nested too deeply";
+
+/// Whether the policies of the table `c` apply to the role `r`.
+const HAS_POLICIES_SQL: &str = "relrowsecurity AND NOT (
+    rolsuper OR rolbypassrls OR pg_has_role(r.oid, relowner, 'USAGE') AND NOT relforcerowsecurity)";
+const POLICIES_SQL: &str = "
+    FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', '*') AND polqual IS NOT NULL AND EXISTS (
+        SELECT FROM unnest(polroles) AS id WHERE CASE id WHEN 0 THEN r.oid IS NOT NULL ELSE pg_has_role(r.oid, id, 'USAGE') END)";
+const RELATIONS_SQL: &str = "
+    SELECT c.oid, nspname::text, relname::text,
+           ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum) AS column_names,
+           (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1' AND relkind = 'v') AS view,
+           EXISTS (SELECT FROM pg_options_to_table(reloptions)
+                   WHERE CASE option_name WHEN 'security_invoker' THEN option_value::boolean END) AS is_invoker,
+           ({has_policies}) IS TRUE AS has_policies, has_any_column_privilege(r.oid, c.oid, 'SELECT') IS TRUE AS is_readable,
+           ARRAY(SELECT polqual::text {policies} AND polpermissive ORDER BY polname) AS permissive_policies,
+           ARRAY(SELECT polqual::text {policies} AND NOT polpermissive ORDER BY polname) AS restrictive_policies
+    FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace LEFT JOIN pg_roles AS r ON rolname::text = $2
+    WHERE c.oid = ANY ($1)";
+const FUNCTIONS_SQL: &str = "
+    SELECT p.oid, nspname::text, proname::text, (pg_identify_object(p.tableoid, p.oid, 0)).identity, provolatile::text,
+           prosecdef, proargdefaults::text AS defaults, prosqlbody::text AS body, pronargs::int,
+           EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')) AS is_of_extension,
+           (SELECT substr(setting, length('search_path=') + 1) FROM unnest(proconfig) AS setting
+            WHERE starts_with(setting, 'search_path=')) AS search_path,
+           CASE WHEN lanname = 'sql' AND prosqlbody IS NULL AND p.oid >= 16384 THEN format(
+               E'CREATE FUNCTION pg_temp.%I(%s) RETURNS %s BEGIN ATOMIC %s\\n; END', proname,
+               pg_get_function_arguments(p.oid), pg_get_function_result(p.oid), prosrc) END AS copy_sql
+    FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace JOIN pg_language AS l ON l.oid = prolang
+    WHERE p.oid = ANY ($1)";
+const BODY_SQL: &str = "
+    SELECT prosqlbody::text, pg_get_function_sqlbody(oid) FROM pg_proc
+    WHERE pronamespace = pg_my_temp_schema() AND proname::text = $1";
+/// What the analysis of a statement has read of the relations `$1` and the functions `$2`, for the role `$3`.
+const FINGERPRINT_SQL: &str = "
+    SELECT md5(concat(
+        ARRAY(SELECT concat_ws(' ', name, relrowsecurity, {has_policies},
+                  CASE relkind WHEN 'v' THEN concat(reloptions, pg_get_viewdef(c.oid)) END,
+                  ARRAY(SELECT concat(polpermissive, pg_get_expr(polqual, polrelid)) COLLATE \"C\" {policies} ORDER BY 1))
+              FROM unnest($1) WITH ORDINALITY AS names (name, number) LEFT JOIN pg_class AS c ON c.oid = to_regclass(name)
+              LEFT JOIN pg_roles AS r ON rolname::text = $3 ORDER BY number),
+        ARRAY(SELECT concat_ws(' ', name, provolatile, prosecdef, CASE WHEN provolatile <> 'i' AND lanname = 'sql'
+                  THEN concat(prosrc, pg_get_function_sqlbody(p.oid), pg_get_function_arguments(p.oid), proconfig) END)
+              FROM unnest($2) WITH ORDINALITY AS names (name, number) LEFT JOIN pg_proc AS p ON p.oid = to_regprocedure(name)
+              LEFT JOIN pg_language AS l ON l.oid = prolang ORDER BY number)))";
+
+#[derive(Debug, Default)]
+pub(crate) struct ResolvedStatement {
+    pub(super) trees: Vec<Tree>,
+    /// With qualified names and without `*`, so it means the same in every session.
+    pub(super) sql: String,
+    /// The name of each parameter's type, and that type without its domain.
+    pub(super) parameter_types: Vec<(QualifiedName, Type)>,
+    pub(super) columns: Vec<(String, Type)>,
+    pub(super) settings: Vec<(String, String)>,
+    pub(super) relations: BTreeMap<u32, ResolvedRelation>,
+    pub(super) functions: BTreeMap<u32, ResolvedFunction>,
+    /// The name of each built-in operator.
+    pub(super) operators: BTreeMap<u32, String>,
+    pub(super) dependencies: Dependencies,
+}
+
+#[derive(Debug)]
+pub(super) struct ResolvedRelation {
+    pub name: QualifiedName,
+    /// By attribute number, from 1 on.
+    pub column_names: Vec<Name>,
+    pub view: Option<Tree>,
+    /// It is a view whose tables are read with the privileges and policies of the current role.
+    pub is_invoker: bool,
+    /// These four are for the query's role.
+    pub has_policies: bool,
+    pub is_readable: bool,
+    pub permissive_policies: Vec<Tree>,
+    pub restrictive_policies: Vec<Tree>,
+}
+
+#[derive(Debug)]
+pub(super) struct ResolvedFunction {
+    pub name: QualifiedName,
+    pub parameter_count: usize,
+    pub is_immutable: bool,
+    pub is_volatile: bool,
+    pub is_of_extension: bool,
+    pub is_security_definer: bool,
+    /// The statements of an application's SQL function that is not immutable.
+    pub statements: Option<Vec<Tree>>,
+    /// PostgreSQL resolves the names of its body at each call.
+    pub has_text_body: bool,
+    pub defaults: Tree,
+}
+
+/// The definitions on which the access check and the read set of a statement rest.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Dependencies {
+    relations: Vec<String>,
+    functions: Vec<String>,
+    role: Option<String>,
+    fingerprint: String,
+}
+
+impl Dependencies {
+    /// Whether the definitions are those of the deployment. It changes settings until the end of the transaction.
+    pub async fn is_unchanged(&self, client: &Client) -> Result<bool, Error> {
+        Ok(self.read_fingerprint(client).await? == self.fingerprint)
+    }
+
+    async fn read_fingerprint(&self, client: &Client) -> Result<String, Error> {
+        let settings_sql = format!(
+            "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL TimeZone = UTC; SELECT FROM {PRINT_SETTINGS_SQL}"
+        );
+        client.batch_execute(&settings_sql).await?;
+        let arguments = [
+            (&self.relations as _, PostgresType::TEXT_ARRAY),
+            (&self.functions as _, PostgresType::TEXT_ARRAY),
+            (&self.role as _, PostgresType::TEXT),
+        ];
+        Ok(client.query_typed_one(&add_policy_sql(FINGERPRINT_SQL), &arguments).await?.get(0))
+    }
+}
+
+fn add_policy_sql(sql: &str) -> String {
+    sql.replace("{has_policies}", HAS_POLICIES_SQL).replace("{policies}", POLICIES_SQL)
+}
+
+/// Returns PostgreSQL's objection if it has one. `client` must not be in a transaction. It changes nothing.
+pub(crate) async fn resolve_query(
+    client: &Client,
+    sql: &str,
+    role: Option<&str>,
+) -> Result<Result<ResolvedStatement, String>, Error> {
+    client.batch_execute("BEGIN; SET LOCAL muster.is_handling_ddl = on").await?;
+    let result = resolve_in_transaction(client, sql, role).await;
+    client.batch_execute("ROLLBACK").await?;
+    match result {
+        Ok(statement) => Ok(statement.ok_or_else(|| TOO_DEEP.into())),
+        Err(error) => Ok(Err(format!("PostgreSQL reports: {}", read_objection(error)?))),
+    }
+}
+
+/// Returns `None` if a tree cannot be parsed.
+async fn resolve_in_transaction(
+    client: &Client,
+    sql: &str,
+    role: Option<&str>,
+) -> Result<Option<ResolvedStatement>, Error> {
+    let prepared = client.prepare(&remove_null_tests(sql)).await?;
+    let type_names = Vec::from_iter(prepared.params().iter().map(|own| get_name(own).to_sql()));
+    let function_sql = format!(
+        "CREATE FUNCTION pg_temp.muster_probe({}) RETURNS void BEGIN ATOMIC {sql}; END",
+        type_names.join(", ")
+    );
+    client.execute(&function_sql, &[]).await?;
+    let path_sql = "SELECT array_to_string(ARRAY(SELECT quote_ident(name) FROM unnest(current_schemas(false)) AS name
+                                                 WHERE name !~ '^pg_temp'), ', ')";
+    let search_path: String = client.query_one(path_sql, &[]).await?.get(0);
+    let settings = client.query(SETTINGS_SQL, &[]).await?;
+    let mut settings = Vec::from_iter(settings.iter().map(|row| (row.get(0), row.get(1))));
+    settings.push(("search_path".into(), search_path.clone()));
+    client
+        .batch_execute(&format!(
+            "SET LOCAL search_path = pg_catalog; SELECT FROM {PRINT_SETTINGS_SQL}"
+        ))
+        .await?;
+    let body = client.query_one(BODY_SQL, &[&"muster_probe"]).await?;
+    let Some(trees) = parse_statements(body.get(0)) else { return Ok(None) };
+    let text = body.get::<_, &str>(1).trim_start_matches("BEGIN ATOMIC").trim_end_matches("END");
+    let columns =
+        prepared.columns().iter().map(|own| (own.name().to_owned(), convert_type(own.type_())));
+    let mut statement = ResolvedStatement {
+        trees,
+        sql: text.trim().trim_end_matches(';').into(),
+        parameter_types: prepared
+            .params()
+            .iter()
+            .map(|own| (get_name(own), convert_type(own)))
+            .collect(),
+        columns: columns.collect(),
+        settings,
+        dependencies: Dependencies { role: role.map(Into::into), ..Dependencies::default() },
+        ..ResolvedStatement::default()
+    };
+    loop {
+        let [relation_ids, function_ids, operator_ids] = statement.list_unresolved_ids();
+        if relation_ids.is_empty() && function_ids.is_empty() {
+            let sql =
+                "SELECT oid, oprname::text FROM pg_operator WHERE oid = ANY ($1) AND oid < 16384";
+            let rows = client.query(sql, &[&operator_ids]).await?;
+            statement.operators = rows.iter().map(|row| (row.get(0), row.get(1))).collect();
+            break;
+        }
+        let object_count = statement.relations.len() + statement.functions.len();
+        statement.add_relations(client, &relation_ids, role).await?;
+        statement.add_functions(client, &function_ids, &search_path).await?;
+        if statement.relations.len() + statement.functions.len()
+            < object_count + relation_ids.len() + function_ids.len()
+        {
+            return Ok(None);
+        }
+    }
+    statement.dependencies.fingerprint = statement.dependencies.read_fingerprint(client).await?;
+    Ok(Some(statement))
+}
+
+/// PostgreSQL infers no type for a parameter whose first use is `IS NULL`, although a later use has one.
+fn remove_null_tests(sql: &str) -> String {
+    let mut text = sql.to_owned();
+    for number in 1..=sql.matches('$').count() {
+        for test in ["is null", "is not null"] {
+            let use_sql = format!("${number} {test}");
+            if text.matches(&use_sql).count() < count_uses(&text, number) {
+                text = text.replace(&use_sql, &format!("null {test}"));
+            }
+        }
+    }
+    text
+}
+
+fn count_uses(sql: &str, number: usize) -> usize {
+    let placeholder = format!("${number}");
+    let is_whole = |(start, _): &(usize, &str)| {
+        !sql[start + placeholder.len()..].starts_with(|next: char| next.is_ascii_digit())
+    };
+    sql.match_indices(&placeholder).filter(is_whole).count()
+}
+
+/// The queries in the tree of a function's body or of a view.
+fn parse_statements(text: &str) -> Option<Vec<Tree>> {
+    fn flatten_lists(tree: Tree) -> Vec<Tree> {
+        match tree {
+            Tree::List(items) => items.into_iter().flat_map(flatten_lists).collect(),
+            Tree::Null => Vec::new(),
+            node => vec![node],
+        }
+    }
+    Tree::parse(text).map(flatten_lists)
+}
+
+impl ResolvedStatement {
+    /// The OIDs of the relations, functions and operators that the trees name and that are not loaded.
+    fn list_unresolved_ids(&self) -> [Vec<u32>; 3] {
+        let mut ids: [BTreeSet<u32>; 3] = Default::default();
+        let relation_trees = self.relations.values().flat_map(|relation| {
+            relation
+                .view
+                .iter()
+                .chain(&relation.permissive_policies)
+                .chain(&relation.restrictive_policies)
+        });
+        let function_trees = self
+            .functions
+            .values()
+            .flat_map(|function| function.statements.iter().flatten().chain([&function.defaults]));
+        for tree in self.trees.iter().chain(relation_trees).chain(function_trees) {
+            tree.visit(&mut |node| {
+                ids[0].extend(
+                    node.get_number::<u32>("relid").filter(|id| !self.relations.contains_key(id)),
+                );
+                let function_ids =
+                    FUNCTION_FIELDS.iter().filter_map(|field| node.get_number::<u32>(field));
+                ids[1].extend(function_ids.filter(|id| !self.functions.contains_key(id)));
+                ids[2].extend(node.get_number::<u32>("opno"));
+            });
+        }
+        ids.map(|ids| ids.into_iter().filter(|&id| id != 0).collect())
+    }
+
+    /// It omits a relation whose trees cannot be parsed.
+    async fn add_relations(
+        &mut self,
+        client: &Client,
+        ids: &[u32],
+        role: Option<&str>,
+    ) -> Result<(), Error> {
+        for row in client.query(&add_policy_sql(RELATIONS_SQL), &[&ids, &role]).await? {
+            let parse_all = |column| {
+                row.get::<_, Vec<&str>>(column)
+                    .into_iter()
+                    .map(Tree::parse)
+                    .collect::<Option<Vec<_>>>()
+            };
+            let view = row.get::<_, Option<&str>>("view").map(|text| parse_statements(text)?.pop());
+            let (Some(permissive_policies), Some(restrictive_policies), false) = (
+                parse_all("permissive_policies"),
+                parse_all("restrictive_policies"),
+                view == Some(None),
+            ) else {
+                continue;
+            };
+            let relation = ResolvedRelation {
+                name: QualifiedName::new(row.get("nspname"), row.get("relname")),
+                column_names: row
+                    .get::<_, Vec<&str>>("column_names")
+                    .into_iter()
+                    .map(Name::from)
+                    .collect(),
+                view: view.flatten(),
+                is_invoker: row.get("is_invoker"),
+                has_policies: row.get("has_policies"),
+                is_readable: row.get("is_readable"),
+                permissive_policies,
+                restrictive_policies,
+            };
+            self.dependencies.relations.push(relation.name.to_sql());
+            self.relations.insert(row.get("oid"), relation);
+        }
+        Ok(())
+    }
+
+    async fn add_functions(
+        &mut self,
+        client: &Client,
+        ids: &[u32],
+        search_path: &str,
+    ) -> Result<(), Error> {
+        for row in client.query(FUNCTIONS_SQL, &[&ids]).await? {
+            let (id, volatility): (u32, &str) = (row.get("oid"), row.get("provolatile"));
+            let is_application = id >= FIRST_USER_OID && !row.get::<_, bool>("is_of_extension");
+            let mut body: Option<String> = row.get("body");
+            let copy_sql = row
+                .get::<_, Option<&str>>("copy_sql")
+                .filter(|_| is_application && volatility != "i");
+            if let Some(copy_sql) = copy_sql {
+                let search_path = row.get::<_, Option<&str>>("search_path").unwrap_or(search_path);
+                body = analyze_text_body(client, row.get("proname"), copy_sql, search_path).await?;
+            }
+            let Some(defaults) =
+                row.get::<_, Option<&str>>("defaults").map_or(Some(Tree::Null), Tree::parse)
+            else {
+                continue;
+            };
+            let function = ResolvedFunction {
+                name: QualifiedName::new(row.get("nspname"), row.get("proname")),
+                parameter_count: row.get::<_, i32>("pronargs") as usize,
+                is_immutable: volatility == "i",
+                is_volatile: volatility == "v",
+                is_of_extension: row.get("is_of_extension"),
+                is_security_definer: row.get("prosecdef"),
+                statements: body
+                    .filter(|_| is_application && volatility != "i")
+                    .and_then(|text| parse_statements(&text)),
+                has_text_body: copy_sql.is_some(),
+                defaults,
+            };
+            self.dependencies.functions.extend(is_application.then(|| row.get("identity")));
+            self.functions.insert(id, function);
+        }
+        Ok(())
+    }
+}
+
+/// The tree of a SQL function whose body is a text, unless PostgreSQL can only analyze that for a call.
+async fn analyze_text_body(
+    client: &impl GenericClient,
+    name: &str,
+    copy_sql: &str,
+    search_path: &str,
+) -> Result<Option<String>, Error> {
+    client.batch_execute("SAVEPOINT function_copy").await?;
+    let analyze = async {
+        client
+            .execute("SELECT pg_catalog.set_config('search_path', $1, true)", &[&search_path])
+            .await?;
+        client.execute(copy_sql, &[]).await?;
+        client.batch_execute("SET LOCAL search_path = pg_catalog").await?;
+        Ok(client.query_one(BODY_SQL, &[&name]).await?.get(0))
+    };
+    let result = analyze.await;
+    client.batch_execute("ROLLBACK TO function_copy").await?;
+    result.or_else(|error| read_objection(error).map(|_| None))
+}

@@ -1,0 +1,229 @@
+//! Runs the statement of a re-executed query in one snapshot, and checks what its plan relies on.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures_util::TryStreamExt;
+use muster_catalog::ExecutableQuery;
+use muster_plan::{JsonObject, QueryPlan, Type, Value, format_json};
+use muster_stream::{FetchRequest, FetchResult, Snapshot};
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::Type as PostgresType;
+
+use crate::adaptation::Adaptations;
+use crate::error::Error;
+use crate::fetch::{Binary, PoolResult, estimate_row_size, finish_statement, parse_snapshot};
+use crate::pool::DatabaseSession;
+use crate::schema::{RECORD_SQL, TableFacts};
+
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const HEADER_SQL: &str = "
+    SELECT pg_current_snapshot()::text,
+           ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version))";
+const SETTINGS_SQL: &str = "SELECT count(pg_catalog.set_config(name, value, true)) FROM unnest($1, $2) AS settings (name, value)";
+/// A table that the transaction has read, and that is not among the names `$1`.
+const UNLISTED_TABLE_SQL: &str = "
+    SELECT c.oid::regclass::text FROM pg_locks JOIN pg_class AS c ON c.oid = relation
+    WHERE pid = pg_backend_pid() AND c.oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm') AND relnamespace <> 'muster'::regnamespace
+      AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ($1::regclass[]) LIMIT 1";
+
+/// `request` has one slice, and the plan of a re-executed query.
+pub(crate) async fn run_reexecution(
+    session: &mut DatabaseSession,
+    request: &FetchRequest,
+    adaptations: &Adaptations,
+) -> PoolResult {
+    session.set_row_size_max(request.limits.byte_count_max);
+    session.reset_search_path().await?;
+    let mut result = run_transaction(session, request, adaptations).await;
+    if let Err(Error::UnrecordedTable(_)) = result {
+        session.get_client().batch_execute(RECORD_SQL).await?;
+        result = run_transaction(session, request, adaptations).await;
+    }
+    finish_statement(session, result)
+}
+
+async fn run_transaction(
+    session: &mut DatabaseSession,
+    request: &FetchRequest,
+    adaptations: &Adaptations,
+) -> Result<FetchResult, Error> {
+    let (plan, client, started_at) = (&request.plan, session.get_client(), Instant::now());
+    let executable = adaptations.get_executable(plan).map_err(Error::QueryFailed)?;
+    let begin_sql = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL statement_timeout = {}; SET LOCAL plan_cache_mode = auto",
+        STATEMENT_TIMEOUT.as_millis()
+    );
+    let run = async {
+        let settings = list_settings(plan, executable, &request.slices[0].parameters);
+        let arguments = [
+            (&settings.0 as _, PostgresType::TEXT_ARRAY),
+            (&settings.1 as _, PostgresType::TEXT_ARRAY),
+        ];
+        let (_, snapshot, _) = tokio::try_join!(
+            biased;
+            async { Ok(client.batch_execute(&begin_sql).await?) },
+            take_checked_snapshot(client, plan, adaptations),
+            async { Ok(client.query_typed(SETTINGS_SQL, &arguments).await?) },
+        )?;
+        let rows = read_rows(client, request, executable).await?;
+        // The statement's locks now keep its views and policies as they were.
+        check_dependencies(client, plan, executable).await?;
+        Ok(FetchResult { epoch: session.epoch, snapshot, slices: vec![rows] })
+    };
+    let result: Result<_, Error> = run.await;
+    if !matches!(result, Err(Error::ResultTooLarge)) {
+        client.batch_execute("ROLLBACK").await?;
+    }
+    match result {
+        Err(error)
+            if error.get_code() == Some(&SqlState::QUERY_CANCELED)
+                && started_at.elapsed() >= STATEMENT_TIMEOUT =>
+        {
+            Err(Error::QueryFailed(format!(
+                "PostgreSQL took more than {STATEMENT_TIMEOUT:?} to run it; add an index or a filter"
+            )))
+        }
+        result => result,
+    }
+}
+
+/// Fails unless the change stream covers every table of `plan`.
+async fn take_checked_snapshot(
+    client: &Client,
+    plan: &QueryPlan,
+    adaptations: &Adaptations,
+) -> Result<Snapshot, Error> {
+    let tables = BTreeSet::from_iter(plan.iter_read_tables());
+    let (schemas, names): (Vec<_>, Vec<_>) =
+        tables.iter().map(|table| (&*table.schema, &*table.name)).unzip();
+    let versions = Vec::from_iter(
+        tables.iter().map(|table| adaptations.get_table(table).map(|(version, _)| version)),
+    );
+    let arguments =
+        [&schemas as _, &names as _, &versions as _].map(|array| (array, PostgresType::TEXT_ARRAY));
+    let header = client.query_typed_one(HEADER_SQL, &arguments).await?;
+    for (table, facts) in tables.into_iter().zip(header.get::<_, Vec<Option<&str>>>(1)) {
+        let problem = match facts {
+            None => Some("not deployed".into()),
+            Some("unrecorded") => return Err(Error::UnrecordedTable(table.to_string())),
+            Some("known") => None,
+            Some(json) => match serde_json::from_str::<TableFacts>(json) {
+                Ok(facts) if adaptations.has_other_overloads(table, &facts) => {
+                    return Err(Error::OutdatedPlan);
+                }
+                Ok(facts) => facts.problem,
+                Err(error) => Some(format!("its facts are malformed: {error}")),
+            },
+        };
+        if let Some(problem) = problem {
+            return Err(Error::UnsupportedTable { table: table.to_string(), problem });
+        }
+    }
+    parse_snapshot(header.get(0))
+}
+
+/// The names and values of the statement's settings. The token's payload has the claims among `parameters`.
+fn list_settings(
+    plan: &QueryPlan,
+    executable: &ExecutableQuery,
+    parameters: &[Value],
+) -> (Vec<String>, Vec<String>) {
+    let (mut settings, mut payload) = (executable.settings.clone(), JsonObject::new());
+    let mut claims = Vec::from_iter(
+        plan.parameters.iter().zip(parameters).filter(|(parameter, _)| parameter.is_claim),
+    );
+    // Of two readings of one claim, the later has lost less.
+    claims.sort_by_key(|(claim, _)| {
+        (claim.value_type == Type::Jsonb, claim.value_type == Type::Text(None))
+    });
+    for (claim, value) in claims {
+        payload.insert(claim.name.to_string(), value.to_exact_json(&claim.value_type));
+        // PostgreSQL refuses any other name for a setting.
+        if claim.name.starts_with(char::is_alphabetic)
+            && claim.name.chars().all(|own| own.is_alphanumeric() || own == '_')
+        {
+            let text = value.to_postgres_text(&claim.value_type).unwrap_or_default();
+            settings.push((format!("request.jwt.claim.{}", claim.name), text));
+        }
+    }
+    settings.push(("request.jwt.claims".into(), format_json(&payload.into())));
+    if let Some(role) = plan.reexecution.as_ref().and_then(|reexecution| reexecution.role.clone()) {
+        settings.extend([("row_security".into(), "on".into()), ("role".into(), role)]);
+    }
+    settings.into_iter().unzip()
+}
+
+fn ends_with_escape(value: &Value) -> bool {
+    match value {
+        Value::Text(text) => (text.len() - text.trim_end_matches('\\').len()) % 2 == 1,
+        Value::Array(elements) => elements.iter().any(ends_with_escape),
+        _ => false,
+    }
+}
+
+async fn read_rows(
+    client: &Client,
+    request: &FetchRequest,
+    executable: &ExecutableQuery,
+) -> Result<Vec<Vec<Value>>, Error> {
+    let (plan, values) =
+        (&request.plan, &request.slices[0].parameters[..executable.parameter_count]);
+    if executable.has_pattern_argument && values.iter().any(ends_with_escape) {
+        return Err(Error::QueryFailed(
+            "an argument for a pattern of LIKE ends with the escape character".into(),
+        ));
+    }
+    let arguments = values
+        .iter()
+        .zip(&plan.parameters)
+        .map(|(value, own)| (value.to_postgres_text(&own.value_type), PostgresType::TEXT));
+    let limit = request.row_limit.map_or_else(|| "ALL".into(), |count| count.to_string());
+    let sql = format!("{} LIMIT {limit}", executable.sql);
+    let mut stream = std::pin::pin!(client.query_typed_raw(&sql, Vec::from_iter(arguments)).await?);
+    let (mut rows, mut byte_count) = (Vec::new(), 0);
+    while let Some(row) = stream.try_next().await? {
+        let decode_value = |(index, field): (usize, &muster_plan::Field)| match row.get(index) {
+            None => Ok(Value::Null),
+            Some(Binary(bytes)) => Value::from_postgres_binary(&field.value_type, bytes)
+                .map_err(|error| Error::QueryFailed(format!("column {}: {error}", field.name))),
+        };
+        let values = plan.fields[..row.len()]
+            .iter()
+            .enumerate()
+            .map(decode_value)
+            .collect::<Result<Vec<_>, _>>()?;
+        byte_count += estimate_row_size(&values);
+        if byte_count > request.limits.byte_count_max {
+            return Err(Error::ResultTooLarge);
+        }
+        rows.push(values);
+    }
+    Ok(rows)
+}
+
+async fn check_dependencies(
+    client: &Client,
+    plan: &QueryPlan,
+    executable: &ExecutableQuery,
+) -> Result<(), Error> {
+    if !executable.dependencies.is_unchanged(client).await? {
+        let problem = "one of its views, functions or policies has changed since its access was checked; run muster deploy";
+        return Err(Error::QueryFailed(problem.into()));
+    }
+    if executable.has_hidden_reads {
+        let names = Vec::from_iter(plan.iter_read_tables().map(|table| table.to_sql()));
+        if let Some(row) = client
+            .query_typed_opt(UNLISTED_TABLE_SQL, &[(&names, PostgresType::TEXT_ARRAY)])
+            .await?
+        {
+            let table: &str = row.get(0);
+            let problem = format!(
+                "a function reads {table}, which no node follows for it; add that to the function's line in access.conf"
+            );
+            return Err(Error::QueryFailed(problem));
+        }
+    }
+    Ok(())
+}

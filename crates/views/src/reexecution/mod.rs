@@ -1,0 +1,370 @@
+//! Has PostgreSQL run a query again when a change can have affected its result.
+//!
+//! A result is that of one snapshot. It is staged until a barrier shows that every commit in it is durable
+//! and released, and then becomes the view's entries. On a busy table it is outdated by then, so a view also has
+//! an [`Omission`]. A session sends such a result only if it has all the writes that its device has seen confirmed.
+
+mod budget;
+mod entries;
+mod watchers;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use muster_plan::{QueryPlan, Value};
+use muster_protocol::Position;
+use muster_stream::{
+    Change, FetchError, FetchLimits, FetchRequest, Lane, Owner, SliceRequest, Snapshot, Transaction,
+};
+
+pub use self::budget::ReexecutionBudget;
+use self::watchers::{Watchers, is_affected};
+use crate::encoder::EncodedFetch;
+use crate::error::ViewError;
+use crate::ids::ViewId;
+use crate::maintainer::Maintainer;
+
+/// The least time between the starts of two runs of one view.
+const RUN_INTERVAL_MIN: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A view without a result passes those that have waited for less than this.
+const FIRST_RUN_PRIORITY: Duration = Duration::from_secs(5);
+/// An engine has one run at a time, apart from up to [`SLOW_RUN_COUNT_MAX`] that have taken longer than this.
+const QUICK_RUN_DURATION: Duration = Duration::from_millis(250);
+const SLOW_RUN_COUNT_MAX: usize = 2;
+/// The engine's thread compares each result with the last.
+const ROW_COUNT_MAX: usize = 50_000;
+
+/// The first commit that a result lacks and that can have affected it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Omission {
+    pub position: Position,
+    /// The result has every commit from before this time.
+    pub time: Duration,
+}
+
+pub(crate) struct Reexecutions {
+    states: HashMap<ViewId, State>,
+    watchers: Watchers,
+    queue: BTreeSet<(Duration, ViewId)>,
+    /// By the id of the fetch.
+    runs: BTreeMap<u64, Run>,
+    /// In the order of their barriers.
+    staged_views: VecDeque<(u64, ViewId)>,
+    budget: ReexecutionBudget,
+    owner_budgets: HashMap<Owner, ReexecutionBudget>,
+}
+
+struct State {
+    plan: Arc<QueryPlan>,
+    parameters: Arc<[Value]>,
+    phase: Phase,
+    /// That of the view's entries.
+    omission: Option<Omission>,
+    /// When the last run started.
+    started_at: Duration,
+    lane: Lane,
+}
+
+enum Phase {
+    /// With its time in the queue.
+    Queued(Duration),
+    Running,
+    Staged(StagedResult),
+    /// The view has the result, which lacks no commit.
+    Current,
+}
+
+struct StagedResult {
+    barrier: u64,
+    snapshot: Snapshot,
+    rows: Vec<Vec<Value>>,
+    omission: Option<Omission>,
+}
+
+struct Run {
+    view: ViewId,
+    owner: Owner,
+    started_at: Duration,
+}
+
+impl Reexecutions {
+    pub fn new(budget: ReexecutionBudget) -> Self {
+        let (states, watchers, queue, runs, staged_views, owner_budgets) = Default::default();
+        Self { states, watchers, queue, runs, staged_views, budget, owner_budgets }
+    }
+
+    pub fn add_view(
+        &mut self,
+        id: ViewId,
+        plan: &Arc<QueryPlan>,
+        parameters: &Arc<[Value]>,
+        now: Duration,
+    ) {
+        if self.states.contains_key(&id) {
+            return;
+        }
+        let (plan, parameters, started_at) = (plan.clone(), parameters.clone(), Duration::ZERO);
+        let (phase, lane) = (Phase::Running, Lane::Single);
+        self.states.insert(id, State { plan, parameters, phase, omission: None, started_at, lane });
+        self.queue_view(id, now.saturating_sub(FIRST_RUN_PRIORITY));
+    }
+
+    /// A run in flight continues, so that the budget pays for it.
+    pub fn remove_view(&mut self, id: ViewId) {
+        let Some(state) = self.states.remove(&id) else { return };
+        self.watchers.remove_view(id, &state.plan, &state.parameters);
+        if let Phase::Queued(time) = state.phase {
+            self.queue.remove(&(time, id));
+        }
+        self.runs
+            .values_mut()
+            .filter(|run| run.view == id)
+            .for_each(|run| run.view = ViewId::default());
+    }
+
+    pub fn get_omission(&self, id: ViewId) -> Option<Omission> {
+        self.states.get(&id)?.omission
+    }
+
+    pub fn get_owner(&self, fetch_id: u64) -> Option<Owner> {
+        Some(self.runs.get(&fetch_id)?.owner.clone())
+    }
+
+    pub fn get_oldest_fetch_id(&self) -> Option<u64> {
+        self.runs.keys().next().copied()
+    }
+
+    fn queue_view(&mut self, id: ViewId, time: Duration) {
+        let Some(state) = self.states.get_mut(&id) else { return };
+        if let Phase::Queued(earlier) = std::mem::replace(&mut state.phase, Phase::Queued(time)) {
+            self.queue.remove(&(earlier, id));
+        }
+        self.queue.insert((time, id));
+    }
+
+    /// Discards the results that no barrier has covered, because a failover may have lost their commits.
+    pub fn restart_runs(&mut self, now: Duration) {
+        let running = std::mem::take(&mut self.runs).into_values().map(|run| run.view);
+        let staged = std::mem::take(&mut self.staged_views).into_iter().map(|(_, id)| id);
+        running.chain(staged).for_each(|id| self.queue_view(id, now));
+    }
+
+    /// The stream had every commit from before `released_time` when it released `transaction`.
+    pub fn handle_transaction(
+        &mut self,
+        transaction: &Transaction,
+        released_time: Duration,
+        now: Duration,
+    ) {
+        if self.states.is_empty() {
+            return;
+        }
+        let mut staged_ids = Vec::new();
+        for change in &transaction.changes {
+            for id in self.watchers.take_views(change) {
+                let Some(state) = self.states.get_mut(&id) else { continue };
+                let omission = Omission {
+                    position: transaction.position,
+                    time: released_time.max(state.started_at),
+                };
+                match &mut state.phase {
+                    Phase::Current => {
+                        state.omission = Some(omission);
+                        let time = now.max(state.started_at + RUN_INTERVAL_MIN);
+                        self.queue_view(id, time);
+                    }
+                    Phase::Staged(result) => {
+                        if !result.snapshot.is_visible(transaction.xid) {
+                            result.omission.get_or_insert(omission);
+                        }
+                        staged_ids.push(id);
+                    }
+                    Phase::Queued(_) | Phase::Running => {}
+                }
+            }
+        }
+        for id in staged_ids {
+            let state = &self.states[&id];
+            let is_seen = matches!(&state.phase, Phase::Staged(result) if result.snapshot.is_visible(transaction.xid));
+            match !is_seen && has_invalidation(transaction, state) {
+                true => self.queue_view(id, now),
+                false => self.watchers.add_view(id, &state.plan, &state.parameters),
+            }
+        }
+    }
+
+    /// When the next run can start.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let &(time, _) = self.queue.first().filter(|_| self.runs.len() <= SLOW_RUN_COUNT_MAX)?;
+        let slot_time = self.runs.values().map(|run| run.started_at + QUICK_RUN_DURATION).max();
+        Some(time.max(self.budget.get_available_time()).max(slot_time.unwrap_or_default()))
+    }
+
+    fn charge_run(&mut self, run: &Run, now: Duration) {
+        let duration = now.saturating_sub(run.started_at);
+        self.budget.charge(duration, now);
+        if self.owner_budgets.len() > 2 * self.states.len() {
+            self.owner_budgets.retain(|_, budget| budget.get_full_time() > now);
+        }
+        self.owner_budgets
+            .entry(run.owner.clone())
+            .or_insert_with(|| self.budget.create_share())
+            .charge(duration, now);
+    }
+}
+
+/// `TRUNCATE` and a rewrite of a table also empty it for an earlier snapshot.
+fn has_invalidation(transaction: &Transaction, state: &State) -> bool {
+    let mut invalidations =
+        transaction.changes.iter().filter(|change| matches!(change, Change::Invalidate(_)));
+    invalidations.any(|change| is_affected(&state.plan, &state.parameters, change))
+}
+
+impl Maintainer {
+    pub fn poll_reexecution(&mut self, now: Duration) -> Option<FetchRequest> {
+        loop {
+            self.position
+                .and(self.registry.reexecutions.get_deadline())
+                .filter(|&deadline| deadline <= now)?;
+            let &(_, view) = self.registry.reexecutions.queue.first()?;
+            if self.registry.get_subscribers(view).is_empty() {
+                self.registry.clear_view(view);
+                continue;
+            }
+            let owner = self.registry.get_owner(view);
+            let reexecutions = &mut self.registry.reexecutions;
+            let available_time =
+                reexecutions.owner_budgets.get(&owner).map(ReexecutionBudget::get_available_time);
+            if let Some(time) = available_time.filter(|&time| time > now) {
+                reexecutions.queue_view(view, time);
+                continue;
+            }
+            reexecutions.queue.pop_first();
+            let state = reexecutions.states.get_mut(&view)?;
+            (state.phase, state.started_at) = (Phase::Running, now);
+            let id = self.dispatcher.next_id;
+            self.dispatcher.next_id += 1;
+            reexecutions.runs.insert(id, Run { view, owner, started_at: now });
+            return Some(FetchRequest {
+                id,
+                plan: state.plan.clone(),
+                source: 0,
+                lookup_columns: Vec::new(),
+                order: Vec::new(),
+                row_limit: Some(ROW_COUNT_MAX + 1),
+                limits: FetchLimits {
+                    lane: state.lane,
+                    byte_count_max: self.options.view_byte_count_max,
+                    is_foreground: false,
+                },
+                slices: vec![SliceRequest {
+                    parameters: state.parameters.clone(),
+                    lookup_values: Vec::new(),
+                }],
+            });
+        }
+    }
+
+    /// The engine's time is that of its last step, so the run ends, and is charged, at the next one.
+    pub fn finish_reexecutions(&mut self, now: Duration) {
+        for (id, result) in std::mem::take(&mut self.reexecution_results) {
+            let Some(run) = self.registry.reexecutions.runs.remove(&id) else { continue };
+            self.registry.reexecutions.charge_run(&run, now);
+            match result {
+                Ok(result) => self.stage_result(&run, result, now),
+                Err(FetchError::Query(message)) => {
+                    self.registry.fail_view(run.view, &ViewError::Query(message))
+                }
+                Err(FetchError::Outdated) => {
+                    self.registry.fail_view(run.view, &ViewError::Outdated)
+                }
+                Err(FetchError::TooLarge) => self.registry.fail_view(
+                    run.view,
+                    &ViewError::TooManyBytes(self.options.view_byte_count_max),
+                ),
+                Err(error @ (FetchError::Preempted | FetchError::Transient(_))) => {
+                    let reexecutions = &mut self.registry.reexecutions;
+                    let state = reexecutions
+                        .states
+                        .get_mut(&run.view)
+                        .filter(|_| matches!(error, FetchError::Preempted));
+                    state.into_iter().for_each(|state| state.lane = Lane::Slow);
+                    reexecutions.queue_view(run.view, now + RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    fn stage_result(&mut self, run: &Run, mut result: EncodedFetch, now: Duration) {
+        let rows = result.unencoded_slices.pop().unwrap_or_default();
+        if rows.len() > ROW_COUNT_MAX {
+            let message = format!(
+                "its result has more than {ROW_COUNT_MAX} rows, and PostgreSQL runs it again after each change; add a LIMIT"
+            );
+            return self.registry.fail_view(run.view, &ViewError::Query(message));
+        }
+        let is_in_epoch = self.position.is_some_and(|position| position.epoch == result.epoch);
+        let invisible = is_in_epoch
+            .then(|| self.buffer.get_invisible(&result.snapshot, self.dispatcher.next_id))
+            .flatten();
+        let reexecutions = &mut self.registry.reexecutions;
+        let Some(state) = reexecutions.states.get_mut(&run.view) else { return };
+        let Some(invisible) = invisible
+            .filter(|own| !own.iter().any(|transaction| has_invalidation(transaction, state)))
+        else {
+            return reexecutions.queue_view(run.view, now + RETRY_DELAY);
+        };
+        let is_omitted = |transaction: &&Arc<Transaction>| {
+            transaction
+                .changes
+                .iter()
+                .any(|change| is_affected(&state.plan, &state.parameters, change))
+        };
+        let omitted = invisible.iter().find(is_omitted);
+        let omission = omitted
+            .map(|transaction| Omission { position: transaction.position, time: run.started_at });
+        let barrier = self.barriers.request();
+        state.phase =
+            Phase::Staged(StagedResult { barrier, snapshot: result.snapshot, rows, omission });
+        if now < run.started_at + QUICK_RUN_DURATION {
+            state.lane = Lane::Single;
+        }
+        reexecutions.watchers.add_view(run.view, &state.plan, &state.parameters);
+        reexecutions.staged_views.push_back((barrier, run.view));
+    }
+
+    /// Gives the views their staged results whose barriers are released.
+    pub fn install_reexecutions(&mut self) {
+        let registry = &mut self.registry;
+        while let Some((barrier, id)) = registry
+            .reexecutions
+            .staged_views
+            .pop_front_if(|(barrier, _)| self.barriers.is_released(*barrier))
+        {
+            let Some(state) = registry.reexecutions.states.get_mut(&id) else { continue };
+            let rows = match &mut state.phase {
+                Phase::Staged(result) if result.barrier == barrier => {
+                    state.omission = result.omission;
+                    std::mem::take(&mut result.rows)
+                }
+                _ => continue,
+            };
+            state.phase = Phase::Current;
+            if state.omission.is_some() {
+                let time = registry.now.max(state.started_at + RUN_INTERVAL_MIN);
+                registry.reexecutions.queue_view(id, time);
+            }
+            registry.update_view(id, |view, _| {
+                let previous = view.versions.get_latest().cloned();
+                let previous = previous.as_ref().map_or(&[][..], |version| &version.entries);
+                view.replace_entries(entries::create_entries(&view.program, rows, previous)?);
+                Ok(true)
+            });
+            // A session may have left the same rows behind for their omission.
+            registry.wake_subscribers(id);
+        }
+    }
+}
