@@ -5,3 +5,31 @@
 `testing/reproducers/applications` has 100 definitions over four schemas, written by a model before any of this work, in the styles of ActiveRecord,
 Prisma and Drizzle, Django, and PostgREST with row-level security. Each application has one `access.conf`, and no definition has an
 annotation. `muster check` accepted **39**: 27 of 84 queries and 12 of 16 mutations.
+
+It now accepts **91**, all with unchanged SQL. One of them needs a new line in `access.conf`, for a function in PL/pgSQL, so 90 compile with no change at all.
+The same model wrote the sample and then the code, so another application will do worse. `sample_application_cases.py` compares every accepted query with PostgreSQL under random changes.
+
+| Refused | Why |
+|---|---|
+| `show_ticket`, `add_comment`, `tasks_of_projects`, `market_prices`, `all_clinics` | No claim restricts them, as intended |
+| `patient_visit_counts` | A mistake in the sample: PostgreSQL refuses it too |
+| `orders_with_customer` | Two result columns have one name, and a row is an object. Django's `select_related` always does that. |
+| `archive_project`, `create_customers` | Mutations with `WITH` and with `unnest` |
+
+## Design
+
+- **No second parser.** The compiler has PostgreSQL analyze the statement as the body of a temporary function, and translates the stored `pg_node_tree` to the
+  relations and conditions of the existing access check. An unknown expression node is an unknown value whose subqueries are still checked. An unknown kind of `FROM` item is refused.
+- **A fallback, and no annotation.** Any query that the first compiler refuses is tried this way, and must pass the access check by itself. A query that only lacked
+  `-- inputs:` or `-- keys:` is therefore now accepted, and sends neither.
+- **A plan with a virtual table.** Its result travels, and is stored, like any list. The table's schema is a sentence, which a node of 0.3.0 quotes in its error.
+- **A checkpoint never waits for a run.** Waiting would let one slow query delay all lists of a device, and on a busy table no run is ever the latest. A result has
+  its own time (`ResultTimes`), and a checkpoint names it only if it has every write that is decided for that device. Until then the device keeps applying those writes to it.
+- **Definitions can change after the check.** Each run compares a fingerprint of its views, functions and policies while it holds their locks, and for a function
+  without a tree it reads the tables from `pg_locks`.
+
+## Next
+
+- A table that is reached only through a join wakes every view of the query. Recording the join keys that a run has read would narrow that.
+- Run the deterministic simulation and the checker with such a query. Only the reproducers cover it.
+- `muster grants` does not print `EXECUTE`, and there is no metric for the budget.

@@ -9,7 +9,7 @@ import threading
 import time
 
 from database_support import require_settled, require_within, try_deploy
-from harness import OWN_ROW, TICKET_MUTATIONS, TICKET_SCHEMA, Device, require_promise, run_cases, run_command, start_process
+from harness import OWN_ROW, TICKET_MUTATIONS, TICKET_SCHEMA, Device, Node, require_promise, run_cases, run_command, start_process, wait_until
 from release_support import LastReleaseDevice
 
 SCHEMA = TICKET_SCHEMA + """
@@ -196,17 +196,21 @@ def released_device_gets_an_error(cluster, has_trigger):
 
 
 def released_node_gives_an_error(cluster, has_trigger):
-    node = cluster.start(INT_SCHEMA, QUERIES, MUTATIONS)
-    if has_trigger:
-        node.stop()
-        with open(node.log_path, "a") as log_file:
-            node.process = start_process(cluster.stack, os.environ["MUSTER_LAST_RELEASE"], "serve", "--config", node.directory / "muster.toml",
-                                         stdout=log_file, stderr=log_file)
-        # It serves a database whose `muster` schema is newer only until it reads that version.
-        require_within(lambda: node.process.poll() is not None, "the node of 0.3.0 still runs")
-        require_promise("upgrade this program" in node.log_path.read_text(), node.log_path.read_text()[-600:])
-        node.start()
-    cluster.open_device("costs")
+    program, queries = os.environ["MUSTER_LAST_RELEASE"] if has_trigger else "muster", {"first": f"SELECT id FROM tickets WHERE {OWN} AND id = 1"}
+    cluster.start_database(INT_SCHEMA)
+    run_command(program, "deploy", cluster.write_application(queries, {}), "--database-url", cluster.database.url)
+    node = Node(cluster, cluster.database.url, {})
+    cluster.nodes.append(node)
+    with open(node.log_path, "a") as log_file:
+        node.process = start_process(cluster.stack, program, "serve", "--config", node.directory / "muster.toml", stdout=log_file, stderr=log_file)
+    wait_until(node.is_ready, "the node is ready")
+    cluster.deploy_application(queries | QUERIES, {})
+    cluster.wait_for_nodes()
+    device = cluster.open_device("first")
+    device.subscribe("costs")
+    require_error(device, "costs", "needs a node of Muster 0.4.0") if has_trigger else require_settled(device)
+    cluster.run_sql("DELETE FROM tickets WHERE id = 1")
+    device.wait_until_settled("first")
 
 
 def explanation_names_the_kind(cluster, has_trigger):

@@ -90,7 +90,13 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
             call.arguments.iter().map(|own| format!("pg_typeof((SELECT {own} WHERE false))"));
         let sql = format!("SELECT ARRAY[{}]::oid[]", Vec::from_iter(types).join(", "));
         let types: Vec<u32> = client.query_typed_one(&sql, &[]).await?.get(0);
-        if immutable.iter().any(|row| row.get::<_, Vec<u32>>(4) == types) {
+        // PostgreSQL prefers an exact match, also one whose other parameters have defaults.
+        let is_exact_match = |row: &&tokio_postgres::Row| {
+            let parameters: Vec<u32> = row.get(4);
+            parameters.starts_with(&types)
+                && parameters.len() - types.len() <= row.get::<_, i32>(6) as usize
+        };
+        if immutable.iter().any(is_exact_match) {
             continue;
         }
         let candidate = mutable.iter().find(|row| {

@@ -19,6 +19,7 @@ use crate::probes::is_statement_error;
 use crate::role_access::find_role_problem;
 use crate::schema::Schema;
 use crate::schema_loader::load_schema;
+use crate::table_check::find_table_problem;
 
 /// A failure to check an application, as opposed to a refusal of its SQL.
 #[derive(Debug, thiserror::Error)]
@@ -142,6 +143,16 @@ async fn check_definitions(
         refusals.extend(problem.map(|own| {
             own.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))
         }));
+    }
+    for definition in statements.chunk_by(|a, b| (a.file, &a.definition) == (b.file, &b.definition))
+    {
+        for (index, statement) in definition.iter().enumerate() {
+            let problem = find_table_problem(client, catalog, (index, statement)).await?;
+            let name = Some(statement.definition.as_str());
+            refusals.extend(
+                problem.map(|own| own.into_diagnostic(Severity::Error, statement.file, name)),
+            );
+        }
     }
     catalog.source = Some(serde_json::json!(source).to_string().into());
     compilation.catalog.take_if(|_| !refusals.is_empty());

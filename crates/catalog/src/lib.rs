@@ -37,6 +37,7 @@ mod statement_text;
 mod stored;
 mod stored_inputs;
 mod syntax;
+mod table_check;
 mod unmatched_values;
 
 pub use access::{ACCESS_FILE, AccessDeclarations};

@@ -293,7 +293,8 @@ pub(crate) fn parse_expression(sql: &str) -> Option<Node> {
 /// The parser always gives these keywords their special syntax. To PostgreSQL each is a name, unless a
 /// parenthesis or a string follows it, or it is the type of a cast.
 fn mark_column_names(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
-    const KEYWORDS: [Keyword; 3] = [Keyword::EXISTS, Keyword::INTERVAL, Keyword::TRIM];
+    const KEYWORDS: [Keyword; 4] =
+        [Keyword::EXISTS, Keyword::INTERVAL, Keyword::TOP, Keyword::TRIM];
     let mut tokens = tokens.to_vec();
     let is_significant = |&index: &usize| !matches!(tokens[index].token, Token::Whitespace(_));
     let indexes = Vec::from_iter((0..tokens.len()).filter(is_significant));
