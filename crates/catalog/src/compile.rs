@@ -324,9 +324,9 @@ impl<'a> Compiler<'a> {
                 }
             };
         plan.id = compute_id(&plan, source.line)?;
-        plan.reexecution
-            .iter_mut()
-            .for_each(|reexecution| reexecution.cause.clone_from(&cause.message));
+        if let Some(reexecution) = &mut plan.reexecution {
+            reexecution.cause = format!("{} (to change that: {})", cause.message, cause.fix);
+        }
         // A change of the role's privileges then runs the query again.
         for (role, table) in definition.annotations.role.iter().zip(plan.iter_read_tables()) {
             let compiled = Some(CompiledPolicies {

@@ -1,9 +1,10 @@
 //! Which definitions a claim restricts.
 
-use muster_catalog::fixtures::{WICKLOW_ACCESS, get_wicklow_schema};
+use muster_catalog::fixtures::{WICKLOW_ACCESS, WICKLOW_SCHEMA_SQL, get_wicklow_schema};
 use muster_catalog::{Compilation, Schema, compile, load_schema};
 
 use crate::support::{
+    compile_with_answers,
     compile_definition, compile_public, create_database, declare_access, expect_catalog,
 };
 
@@ -234,6 +235,16 @@ fn unrestricted_definitions_need_the_annotation_that_their_refusal_names() {
     }
 }
 
+#[tokio::test]
+async fn unrestricted_queries_are_not_reexecuted() {
+    let client = create_database(WICKLOW_SCHEMA_SQL).await;
+    let schema = Schema { access: create_wicklow_schema().access, ..load_schema(&client).await.unwrap() };
+    for (case, _) in UNRESTRICTED {
+        let compilation = compile_with_answers(&client, &schema, || compile_definition(&schema, &expand_case(case))).await;
+        assert!(compilation.catalog.is_none(), "{case} is accepted");
+    }
+}
+
 fn compile_pair(schema: &Schema, query: &str, annotations: &str, mutation: &str) -> Compilation {
     let queries = if query.is_empty() { String::new() } else { format!("-- name: read\n{query}") };
     compile(schema, &queries, &format!("-- name: write\n{annotations}{mutation}"))
@@ -376,6 +387,7 @@ async fn key_of_one_table_does_not_restrict_an_unrelated_table() {
         ),
     ] {
         let sql = expand(case);
+        compile_with_answers(&client, &schema, || compile_definition(&schema, &sql)).await;
         expect_refusal(|lines| compile_definition(&schema, &format!("{lines}{sql}")), name, case);
     }
     for case in [
@@ -415,6 +427,7 @@ async fn parameter_is_restricted_only_by_an_equality_that_determines_its_value()
         ("PAGES CAST(:x AS citext) = :auth_name AND slug = CAST(:x AS text)", "pages"),
         ("PAGES CAST(:x AS numeric) = :auth_id AND slug = CAST(:x AS text)", "pages"),
         ("PAGES slug = :x AND :x COLLATE caseless = :auth_name", "pages"),
+        ("PAGES slug = :x AND CAST(:x AS bpchar) = :auth_name", "pages"),
         ("PAGES number = :x AND CAST(:x AS integer) = :auth_id", "pages"),
         ("PAGES id = :x AND CAST(:x AS real) = :auth_id", "pages"),
         ("PAGES at = :x AND CAST(:x AS date) = :auth_day", "pages"),
@@ -448,7 +461,7 @@ async fn parameter_is_restricted_only_by_an_equality_that_determines_its_value()
         "INSERT INTO teams VALUES (:x, :auth_id); INSERT INTO posts VALUES (:id, :auth_id, :x)",
     ];
     // PostgreSQL resolves a cast to citext first, and then its comparison.
-    for _ in 0..2 {
+    for _ in 0..3 {
         for case in refused.iter().map(|(case, _)| case).chain(&accepted) {
             compile_case("", case);
         }

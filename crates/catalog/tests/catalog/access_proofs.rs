@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use muster_catalog::{Schema, compile, find_unsafe_definitions, load_schema};
 use muster_plan::Catalog;
 
-use crate::support::{create_database, declare_access, expect_catalog};
+use crate::support::{compile_with_answers, create_database, declare_access, expect_catalog};
 
 const SCHEMA: &str = "
     CREATE TABLE users (id int PRIMARY KEY, tenant_id int, nickname text);
@@ -290,9 +290,14 @@ const SAFE: &[&str] = &[
     "SELECT s.id, p.id AS profile FROM seats s JOIN logins l ON l.id = s.login_id LEFT JOIN profiles p ON p.login_id = l.id WHERE s.tenant_id = :auth_tenant",
 ];
 
-async fn create_schema() -> Schema {
+async fn create_client_and_schema() -> (tokio_postgres::Client, Schema) {
     let client = create_database(&format!("{}\n{SCHEMA}", include_str!("tenants.sql"))).await;
-    declare_access(&load_schema(&client).await.unwrap(), ACCESS)
+    let schema = declare_access(&load_schema(&client).await.unwrap(), ACCESS);
+    (client, schema)
+}
+
+async fn create_schema() -> Schema {
+    create_client_and_schema().await.1
 }
 
 fn compile_case(schema: &Schema, annotations: &str, sql: &str) -> muster_catalog::Compilation {
@@ -315,9 +320,9 @@ fn find_suspensions(schema: &Schema, catalog: &Catalog) -> Vec<String> {
 
 #[tokio::test]
 async fn unproved_restrictions_are_refused_and_suspended_if_deployed() {
-    let schema = create_schema().await;
+    let (client, schema) = create_client_and_schema().await;
     for (sql, name) in UNSAFE {
-        let compilation = compile_case(&schema, "", sql);
+        let compilation = compile_with_answers(&client, &schema, || compile_case(&schema, "", sql)).await;
         let is_named = |fix: &str| fix.contains(&format!("\"{}\"", format_exemption(name)));
         let diagnostics = &compilation.diagnostics;
         assert!(diagnostics.iter().any(|own| is_named(&own.fix)), "{sql}\n{diagnostics:?}");

@@ -41,55 +41,28 @@ const REFUSALS: &[(&str, &str)] = &[
         "SELECT id\nFROM t a234567890123456789012345678901234567890123456789012345678901234",
         "more than 63 bytes",
     ),
-    ("SELECT id\nFROM keyless", "no primary key"),
-    ("SELECT id\nFROM deferred", "deferrable"),
-    ("SELECT count(*)\nFROM address_keyed", "unsupported type inet"),
-    ("SELECT id FROM t WHERE EXISTS\n(SELECT FROM address_keyed)", "unsupported type inet"),
     ("SELECT id\nFROM scratch", "unlogged"),
     ("SELECT id\nFROM whole", "unlogged partition"),
     ("SELECT id\nFROM logged_part", "is a partition"),
     ("SELECT id\nFROM base", "inheritance"),
     ("SELECT id\nFROM remote", "foreign"),
-    ("SELECT id\nFROM summary", "view"),
     ("SELECT id FROM t WHERE id IN\n(SELECT id FROM secured)", "row-level security"),
-    ("SELECT loose_text, count(*) FROM t\nGROUP BY loose_text", "nondeterministic"),
-    ("-- inputs: t\nSELECT sum(id) FROM t\nGROUP BY loose_text", "nondeterministic"),
-    ("SELECT DISTINCT\nloose_text FROM t", "nondeterministic"),
-    ("SELECT id FROM t\nWHERE c_text < icu_text", "different collations"),
     ("SELECT id FROM t\nWHERE at < 'now'", "UTC offset"),
-    ("SELECT id FROM t\nWHERE at < '2030-01-01 00:00'", "UTC offset"),
     ("SELECT id FROM t\nWHERE random() < 0.5", "random is not IMMUTABLE"),
     ("SELECT\nother_id ISNULL FROM t", "ISNULL"),
     ("SELECT id FROM t\nWHERE c_text = E'\\v'", "escape"),
     ("SELECT\nc_text LIKE 'a' ~ 'b' AS text FROM t", "before another operator"),
     ("SELECT\nINTERVAL(0) '1.5 seconds' AS span FROM t", "precision"),
-    ("SELECT id FROM t WHERE EXISTS\n(SELECT FROM t WHERE false ORDER BY count(*))", "ORDER BY"),
     ("SELECT id FROM t\nWHERE id", "must be boolean"),
     ("SELECT id FROM t\nWHERE :p IS NULL", "type of :p"),
     ("SELECT id FROM t\nWHERE id = $1", "has no name"),
-    ("SELECT id FROM t\nORDER BY at", "not selected"),
-    ("SELECT document FROM t\nORDER BY 1", "jsonb"),
     ("SELECT id FROM t\nORDER BY 2", "no position 2"),
     ("SELECT id,\nid + 1 FROM t", "no name"),
     ("SELECT id,\nother_id AS id FROM t", "two result columns"),
-    ("SELECT id FROM t WHERE id NOT IN\n(SELECT other_id FROM t)", "NOT IN"),
-    ("SELECT id FROM t WHERE NOT (id = 1 OR other_id IN\n(SELECT id FROM t))", "NOT IN"),
-    ("SELECT id FROM t WHERE (other_id IN\n(SELECT id FROM t)) IS NULL", "NOT IN"),
-    ("SELECT id FROM t WHERE id IN\n(SELECT id FROM t LIMIT 1)", "LIMIT"),
-    ("SELECT id FROM t WHERE EXISTS\n(SELECT count(*) FROM t)", "this aggregate is not supported"),
-    ("SELECT a.id FROM t a JOIN t b ON b.id =\n(SELECT id FROM t)", "scalar subquery"),
-    ("SELECT id FROM t a WHERE EXISTS\n(SELECT FROM t b WHERE b.id > a.id)", "no equality"),
-    ("SELECT a.id FROM t a\nJOIN t b ON b.other_id = a.other_id", "not many-to-one"),
-    ("SELECT a.id FROM t a\nFULL JOIN t b ON b.id = a.id", "this join"),
-    ("SELECT\nsum(id) FROM t", "would receive t.id"),
     ("SELECT count(*),\nid FROM t", "without GROUP BY"),
-    ("SELECT ntile(2) OVER () FROM t", "window function"),
-    ("SELECT sum(id) OVER (ROWS 1 PRECEDING) AS total FROM t", "window frame"),
     ("SELECT id FROM (SELECT id,\ngenerate_series(1, 2) FROM t) s", "not a function of one row"),
     ("SELECT 1 AS one FROM (SELECT\nstddev(id) FROM t) s", "not a function of one row"),
-    ("SELECT TOP 5 id FROM t", "another SQL dialect"),
-    ("SELECT id FROM t EXCEPT SELECT id FROM t", "EXCEPT"),
-    ("WITH RECURSIVE a AS (SELECT id FROM t) SELECT id FROM a", "WITH RECURSIVE"),
+    ("SELECT TOP 5 id FROM t", "syntax error"),
     ("SELECT id FROM t FOR SHARE", "locking"),
     ("SELECT id FROM t;\nSELECT id FROM t", "exactly one SELECT"),
     ("SELECT id FROM t\nWHERE id = = 1", "syntax error"),
@@ -108,6 +81,37 @@ const REFUSALS: &[(&str, &str)] = &[
     ),
 ];
 
+/// The SQL, and a part of the cause for which a node cannot maintain it.
+const REEXECUTED: &[(&str, &str)] = &[
+    ("SELECT id\nFROM keyless", "no primary key"),
+    ("SELECT id\nFROM deferred", "deferrable"),
+    ("SELECT count(*)\nFROM address_keyed", "unsupported type inet"),
+    ("SELECT id FROM t WHERE EXISTS\n(SELECT FROM address_keyed)", "unsupported type inet"),
+    ("SELECT id\nFROM summary", "view"),
+    ("SELECT loose_text, count(*) FROM t\nGROUP BY loose_text", "nondeterministic"),
+    ("-- inputs: t\nSELECT sum(id) FROM t\nGROUP BY loose_text", "nondeterministic"),
+    ("SELECT DISTINCT\nloose_text FROM t", "nondeterministic"),
+    ("SELECT id FROM t\nWHERE c_text < icu_text", "different collations"),
+    ("SELECT id FROM t\nWHERE at < '2030-01-01 00:00'", "UTC offset"),
+    ("SELECT id FROM t WHERE EXISTS\n(SELECT FROM t WHERE false ORDER BY count(*))", "ORDER BY"),
+    ("SELECT id FROM t\nORDER BY at", "not selected"),
+    ("SELECT document FROM t\nORDER BY 1", "jsonb"),
+    ("SELECT id FROM t WHERE id NOT IN\n(SELECT other_id FROM t)", "NOT IN"),
+    ("SELECT id FROM t WHERE NOT (id = 1 OR other_id IN\n(SELECT id FROM t))", "NOT IN"),
+    ("SELECT id FROM t WHERE (other_id IN\n(SELECT id FROM t)) IS NULL", "NOT IN"),
+    ("SELECT id FROM t WHERE id IN\n(SELECT id FROM t LIMIT 1)", "LIMIT"),
+    ("SELECT id FROM t WHERE EXISTS\n(SELECT count(*) FROM t)", "this aggregate is not supported"),
+    ("SELECT a.id FROM t a JOIN t b ON b.id =\n(SELECT id FROM t)", "scalar subquery"),
+    ("SELECT id FROM t a WHERE EXISTS\n(SELECT FROM t b WHERE b.id > a.id)", "no equality"),
+    ("SELECT a.id FROM t a\nJOIN t b ON b.other_id = a.other_id", "not many-to-one"),
+    ("SELECT a.id FROM t a\nFULL JOIN t b ON b.id = a.id", "this join"),
+    ("SELECT\nsum(id) FROM t", "would receive t.id"),
+    ("SELECT ntile(2) OVER () FROM t", "window function"),
+    ("SELECT sum(id) OVER (ROWS 1 PRECEDING) AS total FROM t", "window frame"),
+    ("SELECT id FROM t EXCEPT SELECT id FROM t", "EXCEPT"),
+    ("WITH RECURSIVE a AS (SELECT id FROM t) SELECT id FROM a", "WITH RECURSIVE"),
+];
+
 #[tokio::test]
 async fn refusals_name_the_line_and_the_cause() {
     let client = create_database(SCHEMA_SQL).await;
@@ -119,6 +123,12 @@ async fn refusals_name_the_line_and_the_cause() {
         let is_expected = matches!(compilation.diagnostics.as_slice(), [diagnostic]
             if diagnostic.message.contains(expected) && diagnostic.line == 2 + sql.lines().count());
         if !is_expected || compilation.catalog.is_some() {
+            mismatches.push(format!("{sql}\n{:?}", compilation.diagnostics));
+        }
+    }
+    for (sql, expected) in REEXECUTED {
+        let compilation = compile_with_answers(&client, &schema, || compile_public(&schema, sql)).await;
+        if !find_reexecution_cause(&compilation).is_some_and(|cause| cause.contains(expected)) {
             mismatches.push(format!("{sql}\n{:?}", compilation.diagnostics));
         }
     }

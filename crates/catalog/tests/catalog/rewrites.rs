@@ -1,4 +1,4 @@
-//! A refusal's fix leads to SQL that compiles, and that does the same in PostgreSQL.
+//! The fix of a refused or re-executed query leads to SQL that a node maintains, and that does the same in PostgreSQL.
 
 use muster_catalog::{Compilation, Schema, load_schema};
 use tokio_postgres::Client;
@@ -16,13 +16,8 @@ const SETUP_SQL: &str = r#"
 const CASES: &str = include_str!("rewrites.sql");
 
 async fn compile_with_probes(client: &Client, schema: &Schema, sql: &str) -> Compilation {
-    loop {
-        let annotation = if is_query(sql) { "-- inputs: all\n" } else { "" };
-        let compilation = compile_public(schema, &format!("{annotation}{sql}"));
-        if !schema.probes.answer_questions(client).await.unwrap() {
-            return compilation;
-        }
-    }
+    let annotation = if is_query(sql) { "-- inputs: all\n" } else { "" };
+    compile_with_answers(client, schema, || compile_public(schema, &format!("{annotation}{sql}"))).await
 }
 
 fn is_query(sql: &str) -> bool {
@@ -52,13 +47,13 @@ async fn each_fix_leads_to_equivalent_sql_that_compiles() {
     for case in CASES.split("\n\n") {
         let [refused, fix, rewritten] = Vec::from_iter(case.lines())[..] else { panic!("{case}") };
         let compilation = compile_with_probes(&client, &schema, refused).await;
-        if compilation.catalog.is_some()
-            || !compilation.diagnostics.iter().any(|own| own.fix.contains(&fix["-- ".len()..]))
-        {
+        let fix = &fix["-- ".len()..];
+        let is_refused = compilation.catalog.is_none() && compilation.diagnostics.iter().any(|own| own.fix.contains(fix));
+        if !is_refused && !find_reexecution_cause(&compilation).is_some_and(|cause| cause.contains(fix)) {
             problems.push(format!("{refused}\n{:?}", compilation.diagnostics));
         }
         let compilation = compile_with_probes(&client, &schema, rewritten).await;
-        if compilation.catalog.is_none() {
+        if compilation.catalog.is_none() || find_reexecution_cause(&compilation).is_some() {
             problems.push(format!("{rewritten}\n{:?}", compilation.diagnostics));
         }
         let expected = run_case(&client, refused).await;

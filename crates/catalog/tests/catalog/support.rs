@@ -53,3 +53,18 @@ pub fn expect_catalog(compilation: Compilation, sql: &str) -> Catalog {
     let diagnostics = Vec::from_iter(compilation.diagnostics.iter().map(ToString::to_string));
     compilation.catalog.unwrap_or_else(|| panic!("{sql}\n{}", diagnostics.join("\n")))
 }
+
+/// Calls `compile` until PostgreSQL has answered all its questions, as `muster check` does. Only then can a query be re-executed.
+pub async fn compile_with_answers(client: &Client, schema: &Schema, compile: impl Fn() -> Compilation) -> Compilation {
+    loop {
+        let compilation = compile();
+        if !schema.probes.answer_questions(client).await.unwrap() {
+            return compilation;
+        }
+    }
+}
+
+/// Why a node cannot maintain the only query of `compilation`, if that is re-executed.
+pub fn find_reexecution_cause(compilation: &Compilation) -> Option<&str> {
+    Some(&compilation.catalog.as_ref()?.queries.first()?.reexecution.as_ref()?.cause)
+}

@@ -6,7 +6,7 @@ use muster_plan::{MutationPlan, RowCount};
 use rand::prelude::*;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::support::{create_database, declare_access};
+use crate::support::{compile_with_answers, find_reexecution_cause, create_database, declare_access};
 
 const DEFINITION_COUNT: usize = 2000;
 
@@ -150,6 +150,31 @@ impl Generator {
         ])
     }
 
+    /// Most are of forms that a node cannot maintain.
+    fn create_reexecuted_query(&mut self) -> String {
+        let (table, other) = self.choose_tables();
+        let (name, other_name) = (table.name, other.name);
+        let (condition, link) = (self.create_condition(table, None), self.create_link(other));
+        let other_condition = self.create_condition(other, None);
+        let source = self.choose(&[
+            name.to_owned(),
+            format!("(SELECT * FROM {name} ORDER BY body DESC, {name} LIMIT 2) AS {name}"),
+            format!("(SELECT DISTINCT ON (user_id) * FROM {name} ORDER BY user_id, {name}) AS {name}"),
+            format!("(SELECT * FROM {name} UNION SELECT * FROM {name}) AS {name}"),
+            format!("(SELECT {}, user_id, max(body) OVER () AS body FROM {name}) AS {name}", table.columns.join(", ")),
+        ]);
+        let (join, test) = (self.choose(&["", "LEFT", "RIGHT", "FULL"]), self.choose(&["EXISTS", "NOT EXISTS"]));
+        let both = self.choose(&[condition.clone(), other_condition.clone(), format!("{condition} AND {other_condition}")]);
+        let query = self.create_query();
+        self.choose(&[
+            format!("SELECT {name}.body, {other_name}.body AS other FROM {source} {join} JOIN {other_name} ON {link} WHERE {both}"),
+            format!("SELECT {name}.body, {other_name}.body AS other FROM {source} LEFT JOIN LATERAL (SELECT * FROM {other_name} WHERE {link} OFFSET 0) AS {other_name} ON true WHERE {both}"),
+            format!("SELECT body FROM {source} WHERE {condition} AND {test} (SELECT FROM {other_name} WHERE {link} OFFSET 0)"),
+            format!("SELECT body FROM {source} WHERE {condition} EXCEPT SELECT body - 1 FROM {other_name} WHERE {other_condition}"),
+            format!("SELECT stddev_pop(body) AS spread, max(own::text) AS largest FROM ({query}) AS own"),
+        ])
+    }
+
     fn create_value(&mut self, table: &Table, column: &str) -> String {
         let is_claim = table.tenant_column == Some(column) && self.random.random_bool(0.5);
         if is_claim { ":auth_tenant" } else { self.get_parameter(table, column) }.to_owned()
@@ -281,4 +306,22 @@ async fn accepted_definitions_reach_no_row_of_another_tenant() {
         }
     }
     assert!(query_count > 150 && write_count > 1000, "{query_count} queries, {write_count} writes");
+}
+
+#[tokio::test]
+async fn reexecuted_queries_read_no_row_of_another_tenant() {
+    let client = create_database(include_str!("tenants.sql")).await;
+    let schema = declare_access(&load_schema(&client).await.unwrap(), LINKS);
+    let seed = std::env::var("MUSTER_TEST_SEED").map_or(0, |own| own.parse().unwrap());
+    let (mut random, mut query_count) = (StdRng::seed_from_u64(seed), 0);
+    for _ in 0..DEFINITION_COUNT / 4 {
+        let (child, parent, references) = FAMILIES.choose(&mut random).unwrap();
+        let sql = Generator { random: StdRng::from_rng(&mut random), child, parent, references }.create_reexecuted_query();
+        let compilation = compile_with_answers(&client, &schema, || compile(&schema, &format!("-- name: read\n{sql}"), "")).await;
+        if find_reexecution_cause(&compilation).is_some() {
+            check_query(&client, &sql).await;
+            query_count += 1;
+        }
+    }
+    assert!(query_count > 40, "{query_count} queries");
 }
