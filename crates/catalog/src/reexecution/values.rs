@@ -22,6 +22,7 @@ const EXPLICIT_CAST: &str = "1";
 const IMPLICIT_CAST: &str = "2";
 const IS_NULL: &str = "0";
 const IS_TRUE: &str = "0";
+const BPCHAR_OID: &str = "1042";
 /// The `op` of `current_role`. Those before it are dates and times.
 const FIRST_SESSION_VALUE: u32 = 9;
 
@@ -217,6 +218,12 @@ impl<'t> Translator<'_, 't> {
                 .and_then(|id| Type::from_oid(id, -1))
                 .is_some_and(|own| own.is_integer());
         Ok(match (node.get_kind(), arguments.as_slice()) {
+            // Its equality ignores trailing spaces, so it does not determine an argument.
+            ("RELABELTYPE", [operand])
+                if operand.has_argument && node.get_text("resulttype") == BPCHAR_OID =>
+            {
+                value
+            }
             ("RELABELTYPE" | "COLLATEEXPR" | "COERCETODOMAIN" | "NAMEDARGEXPR", [operand]) => {
                 operand.clone()
             }

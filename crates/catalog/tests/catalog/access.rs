@@ -4,8 +4,8 @@ use muster_catalog::fixtures::{WICKLOW_ACCESS, WICKLOW_SCHEMA_SQL, get_wicklow_s
 use muster_catalog::{Compilation, Schema, compile, load_schema};
 
 use crate::support::{
-    compile_with_answers,
-    compile_definition, compile_public, create_database, declare_access, expect_catalog,
+    compile_definition, compile_public, compile_with_answers, create_database, declare_access,
+    expect_catalog,
 };
 
 const RESTRICTED: &[&str] = &[
@@ -238,9 +238,13 @@ fn unrestricted_definitions_need_the_annotation_that_their_refusal_names() {
 #[tokio::test]
 async fn unrestricted_queries_are_not_reexecuted() {
     let client = create_database(WICKLOW_SCHEMA_SQL).await;
-    let schema = Schema { access: create_wicklow_schema().access, ..load_schema(&client).await.unwrap() };
+    let schema =
+        Schema { access: create_wicklow_schema().access, ..load_schema(&client).await.unwrap() };
     for (case, _) in UNRESTRICTED {
-        let compilation = compile_with_answers(&client, &schema, || compile_definition(&schema, &expand_case(case))).await;
+        let compilation = compile_with_answers(&client, &schema, || {
+            compile_definition(&schema, &expand_case(case))
+        })
+        .await;
         assert!(compilation.catalog.is_none(), "{case} is accepted");
     }
 }

@@ -10,7 +10,9 @@ use muster_catalog::{
     load_schema,
 };
 
-use crate::support::{compile_with_answers, compile_definition, create_database, declare_access, expect_catalog};
+use crate::support::{
+    compile_definition, compile_with_answers, create_database, declare_access, expect_catalog,
+};
 
 const SCHEMA: &str = "
     CREATE TABLE schools (id int PRIMARY KEY);
@@ -60,7 +62,8 @@ async fn join_to_other_rows_than_a_parent_needs_the_link_that_its_refusal_names(
             "link: jobs.id -> \"Sales\".\"Order\".job_id",
         ),
     ] {
-        let refusal = compile_with_answers(&client, &schema, || compile_definition(&schema, sql)).await;
+        let refusal =
+            compile_with_answers(&client, &schema, || compile_definition(&schema, sql)).await;
         assert!(refusal.catalog.is_none(), "{sql}");
         assert_eq!(Vec::from_iter(refusal.missing_declarations), [line], "{sql}");
         let declared = declare_access(&schema, line);
@@ -110,7 +113,10 @@ async fn one_claim_does_not_identify_rows_of_two_tables() {
 #[tokio::test]
 async fn public_rows_can_be_read_and_referred_to_but_not_changed() {
     let client = create_database(SCHEMA).await;
-    let undeclared = declare_access(&load_schema(&client).await.unwrap(), "link: templates.id -> items.template_id");
+    let undeclared = declare_access(
+        &load_schema(&client).await.unwrap(),
+        "link: templates.id -> items.template_id",
+    );
     let text = "public: categories, templates where school_id is null\nlink: templates.id -> items.template_id";
     let schema = declare_access(&undeclared, text);
     let expand = |sql: &str| {
@@ -144,7 +150,10 @@ async fn public_rows_can_be_read_and_referred_to_but_not_changed() {
         "INSERT INTO checklists VALUES (:id, :auth_school, :template)",
         "INSERT INTO jobs (id, user_id, created_by) SELECT :id, :auth_user, editor_id FROM categories WHERE id = :category",
     ] {
-        let diagnostics = compile_with_answers(&client, &schema, || compile_definition(&schema, &expand(sql))).await.diagnostics;
+        let diagnostics =
+            compile_with_answers(&client, &schema, || compile_definition(&schema, &expand(sql)))
+                .await
+                .diagnostics;
         assert!(
             diagnostics.iter().any(|it| it.message.contains("no claim")),
             "{sql}\n{diagnostics:?}"

@@ -322,7 +322,8 @@ fn find_suspensions(schema: &Schema, catalog: &Catalog) -> Vec<String> {
 async fn unproved_restrictions_are_refused_and_suspended_if_deployed() {
     let (client, schema) = create_client_and_schema().await;
     for (sql, name) in UNSAFE {
-        let compilation = compile_with_answers(&client, &schema, || compile_case(&schema, "", sql)).await;
+        let compilation =
+            compile_with_answers(&client, &schema, || compile_case(&schema, "", sql)).await;
         let is_named = |fix: &str| fix.contains(&format!("\"{}\"", format_exemption(name)));
         let diagnostics = &compilation.diagnostics;
         assert!(diagnostics.iter().any(|own| is_named(&own.fix)), "{sql}\n{diagnostics:?}");

@@ -127,7 +127,8 @@ async fn refusals_name_the_line_and_the_cause() {
         }
     }
     for (sql, expected) in REEXECUTED {
-        let compilation = compile_with_answers(&client, &schema, || compile_public(&schema, sql)).await;
+        let compilation =
+            compile_with_answers(&client, &schema, || compile_public(&schema, sql)).await;
         if !find_reexecution_cause(&compilation).is_some_and(|cause| cause.contains(expected)) {
             mismatches.push(format!("{sql}\n{:?}", compilation.diagnostics));
         }

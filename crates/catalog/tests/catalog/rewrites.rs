@@ -17,7 +17,8 @@ const CASES: &str = include_str!("rewrites.sql");
 
 async fn compile_with_probes(client: &Client, schema: &Schema, sql: &str) -> Compilation {
     let annotation = if is_query(sql) { "-- inputs: all\n" } else { "" };
-    compile_with_answers(client, schema, || compile_public(schema, &format!("{annotation}{sql}"))).await
+    compile_with_answers(client, schema, || compile_public(schema, &format!("{annotation}{sql}")))
+        .await
 }
 
 fn is_query(sql: &str) -> bool {
@@ -48,8 +49,11 @@ async fn each_fix_leads_to_equivalent_sql_that_compiles() {
         let [refused, fix, rewritten] = Vec::from_iter(case.lines())[..] else { panic!("{case}") };
         let compilation = compile_with_probes(&client, &schema, refused).await;
         let fix = &fix["-- ".len()..];
-        let is_refused = compilation.catalog.is_none() && compilation.diagnostics.iter().any(|own| own.fix.contains(fix));
-        if !is_refused && !find_reexecution_cause(&compilation).is_some_and(|cause| cause.contains(fix)) {
+        let is_refused = compilation.catalog.is_none()
+            && compilation.diagnostics.iter().any(|own| own.fix.contains(fix));
+        if !is_refused
+            && !find_reexecution_cause(&compilation).is_some_and(|cause| cause.contains(fix))
+        {
             problems.push(format!("{refused}\n{:?}", compilation.diagnostics));
         }
         let compilation = compile_with_probes(&client, &schema, rewritten).await;

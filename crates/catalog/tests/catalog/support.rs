@@ -55,7 +55,11 @@ pub fn expect_catalog(compilation: Compilation, sql: &str) -> Catalog {
 }
 
 /// Calls `compile` until PostgreSQL has answered all its questions, as `muster check` does. Only then can a query be re-executed.
-pub async fn compile_with_answers(client: &Client, schema: &Schema, compile: impl Fn() -> Compilation) -> Compilation {
+pub async fn compile_with_answers(
+    client: &Client,
+    schema: &Schema,
+    compile: impl Fn() -> Compilation,
+) -> Compilation {
     loop {
         let compilation = compile();
         if !schema.probes.answer_questions(client).await.unwrap() {

@@ -6,7 +6,9 @@ use muster_plan::{MutationPlan, RowCount};
 use rand::prelude::*;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::support::{compile_with_answers, find_reexecution_cause, create_database, declare_access};
+use crate::support::{
+    compile_with_answers, create_database, declare_access, find_reexecution_cause,
+};
 
 const DEFINITION_COUNT: usize = 2000;
 
@@ -159,12 +161,22 @@ impl Generator {
         let source = self.choose(&[
             name.to_owned(),
             format!("(SELECT * FROM {name} ORDER BY body DESC, {name} LIMIT 2) AS {name}"),
-            format!("(SELECT DISTINCT ON (user_id) * FROM {name} ORDER BY user_id, {name}) AS {name}"),
+            format!(
+                "(SELECT DISTINCT ON (user_id) * FROM {name} ORDER BY user_id, {name}) AS {name}"
+            ),
             format!("(SELECT * FROM {name} UNION SELECT * FROM {name}) AS {name}"),
-            format!("(SELECT {}, user_id, max(body) OVER () AS body FROM {name}) AS {name}", table.columns.join(", ")),
+            format!(
+                "(SELECT {}, user_id, max(body) OVER () AS body FROM {name}) AS {name}",
+                table.columns.join(", ")
+            ),
         ]);
-        let (join, test) = (self.choose(&["", "LEFT", "RIGHT", "FULL"]), self.choose(&["EXISTS", "NOT EXISTS"]));
-        let both = self.choose(&[condition.clone(), other_condition.clone(), format!("{condition} AND {other_condition}")]);
+        let (join, test) =
+            (self.choose(&["", "LEFT", "RIGHT", "FULL"]), self.choose(&["EXISTS", "NOT EXISTS"]));
+        let both = self.choose(&[
+            condition.clone(),
+            other_condition.clone(),
+            format!("{condition} AND {other_condition}"),
+        ]);
         let query = self.create_query();
         self.choose(&[
             format!("SELECT {name}.body, {other_name}.body AS other FROM {source} {join} JOIN {other_name} ON {link} WHERE {both}"),
@@ -316,8 +328,12 @@ async fn reexecuted_queries_read_no_row_of_another_tenant() {
     let (mut random, mut query_count) = (StdRng::seed_from_u64(seed), 0);
     for _ in 0..DEFINITION_COUNT / 4 {
         let (child, parent, references) = FAMILIES.choose(&mut random).unwrap();
-        let sql = Generator { random: StdRng::from_rng(&mut random), child, parent, references }.create_reexecuted_query();
-        let compilation = compile_with_answers(&client, &schema, || compile(&schema, &format!("-- name: read\n{sql}"), "")).await;
+        let sql = Generator { random: StdRng::from_rng(&mut random), child, parent, references }
+            .create_reexecuted_query();
+        let compilation = compile_with_answers(&client, &schema, || {
+            compile(&schema, &format!("-- name: read\n{sql}"), "")
+        })
+        .await;
         if find_reexecution_cause(&compilation).is_some() {
             check_query(&client, &sql).await;
             query_count += 1;
