@@ -35,10 +35,7 @@ RELEASED_QUERIES = {
     "text_form": f"SELECT id, address {OWN_SITES}",
     "last": f"-- inputs: sites\nSELECT (SELECT address {OWN_SITES} ORDER BY id DESC LIMIT 1) IS NULL AS is_missing",
 }
-TEXT_FORMS = {
-    "derived": {"parent": f"SELECT id, address {OWN_SITES}", "child": "SELECT id FROM parent WHERE address IS NULL"},
-    "subquery": {"last": f"-- inputs: sites\nSELECT (SELECT address {OWN_SITES} ORDER BY id DESC LIMIT 1) IS NULL AS is_missing"},
-}
+DERIVED_QUERIES = {"parent": f"SELECT id, address {OWN_SITES}", "child": "SELECT id FROM parent WHERE address IS NULL"}
 
 
 def check(cluster, has_trigger):
@@ -55,14 +52,13 @@ def check(cluster, has_trigger):
         require_promise("miscompiled IS NULL on" in device.last_results[name].get("message", ""), device.last_results[name])
     device.stop()
 
-    for name, queries in TEXT_FORMS.items():
-        refusal = try_deploy(cluster, queries, {})
-        require_promise("cannot test its attributes" in (refusal or ""), f"the {name} form gives {refusal}")
-    cluster.queries = QUERIES
-    run_command("muster", "deploy", cluster.write_application(QUERIES, {}), "--database-url", cluster.database.url, "--retire-old")
+    refusal = try_deploy(cluster, DERIVED_QUERIES, {})
+    require_promise("cannot test its attributes" in (refusal or ""), f"the derived form gives {refusal}")
+    cluster.queries = QUERIES | {"last": RELEASED_QUERIES["last"]}
+    run_command("muster", "deploy", cluster.write_application(cluster.queries, {}), "--database-url", cluster.database.url, "--retire-old")
     cluster.wait_for_nodes()
     device = cluster.open_device()
-    for name in QUERIES:
+    for name in cluster.queries:
         device.subscribe(name)
     require_settled(device)
 

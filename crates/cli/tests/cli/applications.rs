@@ -32,7 +32,7 @@ fn run_application(name: &str, files: [&str; 2], expected_refusals: &[&str]) {
 
 #[test]
 fn prisma_application_syncs() {
-    run_application("prisma", OWN_FILES, &["issue_tree"]);
+    run_application("prisma", OWN_FILES, &[]);
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn helpdesk_application_syncs() {
     run_application(
         "helpdesk",
         OWN_FILES,
-        &["tickets_after_cursor", "my_open_tickets", "take_next_ticket", "reply", "watch_two"],
+        &["tickets_after_cursor", "take_next_ticket", "reply", "watch_two"],
     );
 }
 

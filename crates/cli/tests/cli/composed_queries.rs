@@ -77,7 +77,7 @@ fn a_part_that_is_behind_holds_back_the_other_parts() {
 }
 
 #[test]
-fn a_value_outside_the_result_needs_an_annotation() {
+fn a_value_outside_the_result_stays_on_the_server_without_an_annotation() {
     let cluster = Cluster::start_empty();
     cluster.run_sql(SCHEMA);
     let own = "FROM lists WHERE technician_id = :auth_technician_id";
@@ -124,12 +124,11 @@ fn a_value_outside_the_result_needs_an_annotation() {
         (format!("SELECT title {own} UNION SELECT label {own}"), None),
         (format!("WITH s AS (SELECT * {own}) SELECT title FROM s"), None),
     ] {
-        let output = cluster.try_deployment(&format!("-- name: shown\n{sql}"), "", &["--keep-old"]);
-        match expected {
-            Some(column) => {
-                assert_contains(&expect_failure(output), &format!("would receive {column}"))
-            }
-            None => drop(expect_success(output)),
+        let directory = cluster.write_application(&format!("-- name: shown\n{sql}"), "");
+        let explanation = cluster.run_command(&["check", "--explain", directory.to_str().unwrap()]);
+        assert_eq!(explanation.contains("shown: re-executed"), expected.is_some(), "{explanation}");
+        if let Some(column) = expected {
+            assert_contains(&explanation, &format!("would receive {column}"));
         }
     }
     let sql = format!("-- name: shown\nSELECT id, (SELECT count(*) FROM items) AS n {own}");
@@ -168,7 +167,12 @@ fn a_call_keeps_the_databases_time_zone_and_must_be_immutable() {
         let sql = format!(
             "-- name: shown\nSELECT {call} AS value FROM lists WHERE technician_id = :auth_technician_id"
         );
-        assert_contains(&expect_failure(cluster.try_deployment(&sql, "", &[])), "is not IMMUTABLE");
+        let directory = cluster.write_application(&sql, "");
+        let output = cluster.try_command(&["check", "--explain", directory.to_str().unwrap()]);
+        // PostgreSQL can run the first again after each change to its table.
+        let report =
+            if call == "count_items(id)" { expect_success(output) } else { expect_failure(output) };
+        assert_contains(&report, "is not IMMUTABLE");
     }
 }
 

@@ -87,10 +87,10 @@ async fn generated_column_that_no_query_reads_leaves_the_table_writable() {
 async fn deployment_never_makes_a_table_of_another_publication_read_only() {
     let server = TestDatabase::start();
     server.run_sql(&format!(
-        "{SCHEMA} ALTER TABLE items ADD twice int GENERATED ALWAYS AS (2 * id) STORED;
-        CREATE PUBLICATION other FOR TABLES IN SCHEMA public"
+        "{SCHEMA} ALTER TABLE items ADD twice int GENERATED ALWAYS AS (2 * id) STORED"
     ));
     let catalog = compile(&server.get_url(), QUERIES, "").await;
+    server.run_sql("CREATE PUBLICATION other FOR TABLES IN SCHEMA public");
     let result = deploy_catalog(&mut connect(&server.get_url()).await.unwrap(), &catalog).await;
     // From 18 on, a full replica identity includes the generated columns, which `other` omits.
     assert_eq!(result.is_err(), server.get_major_version() >= 18, "{result:?}");
