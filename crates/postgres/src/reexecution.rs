@@ -69,7 +69,8 @@ async fn run_transaction(
         )?;
         let rows = read_rows(client, request, executable).await?;
         // The statement's locks now keep its views and policies as they were.
-        check_dependencies(client, plan, executable).await?;
+        check_dependencies(client, executable).await?;
+        check_hidden_reads(client, plan, executable).await?;
         Ok(FetchResult { epoch: session.epoch, snapshot, slices: vec![rows] })
     };
     let result: Result<_, Error> = run.await;
@@ -87,6 +88,20 @@ async fn run_transaction(
         }
         result => result,
     }
+}
+
+/// The checks of a run, without the run. `client` must be in a transaction, whose settings this changes.
+pub(crate) async fn check_reexecution(
+    client: &Client,
+    plan: &QueryPlan,
+    adaptations: &Adaptations,
+) -> Result<(), Error> {
+    let executable = adaptations.get_executable(plan).map_err(Error::QueryFailed)?;
+    take_checked_snapshot(client, plan, adaptations).await?;
+    client
+        .prepare_typed(&executable.sql, &vec![PostgresType::TEXT; executable.parameter_count])
+        .await?;
+    check_dependencies(client, executable).await
 }
 
 /// Fails unless the change stream covers every table of `plan`.
@@ -203,15 +218,19 @@ async fn read_rows(
     Ok(rows)
 }
 
-async fn check_dependencies(
-    client: &Client,
-    plan: &QueryPlan,
-    executable: &ExecutableQuery,
-) -> Result<(), Error> {
+async fn check_dependencies(client: &Client, executable: &ExecutableQuery) -> Result<(), Error> {
     if !executable.dependencies.is_unchanged(client).await? {
         let problem = "one of its views, functions or policies has changed since its access was checked; run muster deploy";
         return Err(Error::QueryFailed(problem.into()));
     }
+    Ok(())
+}
+
+async fn check_hidden_reads(
+    client: &Client,
+    plan: &QueryPlan,
+    executable: &ExecutableQuery,
+) -> Result<(), Error> {
     if executable.has_hidden_reads {
         let names = Vec::from_iter(plan.iter_read_tables().map(|table| table.to_sql()));
         if let Some(row) = client

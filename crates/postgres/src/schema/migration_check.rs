@@ -129,6 +129,11 @@ async fn check_query(
     plan: &QueryPlan,
     adaptations: &Adaptations,
 ) -> Result<Option<String>, Error> {
+    if plan.reexecution.is_some() {
+        return crate::reexecution::check_reexecution(client, plan, adaptations)
+            .await
+            .map(|()| None);
+    }
     for (index, source) in plan.sources.iter().enumerate() {
         let name = &source.table.name;
         let sql = "SELECT muster.get_table_facts($1, $2, '')";
