@@ -9,7 +9,7 @@ import threading
 import time
 
 from database_support import require_settled, require_within, try_deploy
-from harness import OWN_ROW, TICKET_MUTATIONS, TICKET_SCHEMA, Device, Node, require_promise, run_cases, run_command, start_process, wait_until
+from harness import TICKET_MUTATIONS, TICKET_SCHEMA, Device, Node, require_promise, run_cases, run_command, start_process, wait_until
 from release_support import LastReleaseDevice
 
 SCHEMA = TICKET_SCHEMA + """
@@ -178,7 +178,7 @@ def changed_function_fails_its_query(cluster, has_trigger):
 
 def undeclared_table_fails_its_query(cluster, has_trigger):
     cluster.access += f"\nfunction: get_rate reads {'nothing' if has_trigger else 'taxes'}"
-    cluster.start(INT_SCHEMA, {"rates": f"SELECT id, get_rate(id) AS rate FROM tickets {OWN_ROW}"}, {})
+    cluster.start(INT_SCHEMA, {"rates": f"SELECT id, get_rate(id) AS rate FROM tickets WHERE id = :id AND {OWN}"}, {})
     device = cluster.open_device()
     device.subscribe("rates", id=1)
     cluster.run_sql("INSERT INTO taxes VALUES (1, 19)")
