@@ -39,3 +39,11 @@ A fetch may rightly take 300 s, so no timeout tells it from one on a connection 
 
 The scheduler already sampled backends for time slices. The question goes over the change stream's control connection, which is never idle.
 A large request gets more time, because the kernel accepts megabytes before the server has them. In the script, the device settled after 2.8 s (one run, debug build).
+
+## Connected devices that ended a storm as `stale`
+
+One storm in three ended with a few neighbouring devices that had never lost their link, and were `connecting` with 30 stale queries. The nodes' debug log
+of one run had 209 redirects a minute after the first sync, and the report had 209 recoveries, of 0.35 s at most. The first census changes some devices' first node, and
+they move 60 s later, 16 at a time. A run that ended during a move saw them disconnected. No failing run was logged, so the last step is inferred.
+
+A move is no failure, and the data is as recent as it was. The device now keeps each result `current` until it is 5 s old or the next node confirms it.

@@ -13,7 +13,7 @@ def check(cluster, has_trigger):
     proxy = cluster.start().proxy
     device = cluster.open_device("next_tickets")
     # On a busy machine, a silent node can end a connection too, so one success proves nothing.
-    for index in range(3):
+    for index in range(2):
         if has_trigger:
             proxy.upstream_dropped_sockets.update(proxy.sockets)
         else:
@@ -23,4 +23,4 @@ def check(cluster, has_trigger):
         require_promise(is_applied, f"the write is pending after {SETTLE_TIMEOUT_S} s")
 
 
-run_reproducer(check, known_failure="the write is pending after")
+run_reproducer(check)

@@ -76,6 +76,8 @@ pub(crate) struct Query {
     pub error: Option<String>,
     /// The last checkpoint of this connection that could name the query has done so.
     pub is_current: bool,
+    /// `current_until` is from the connection before a redirect, and the next has not confirmed it yet.
+    pub is_moving: bool,
     /// When the membership becomes older than [`CURRENT_AGE_MAX`]. `None` after that timeout.
     pub current_until: Option<Duration>,
     /// By how much the store's time of the membership is too early.
@@ -168,6 +170,7 @@ impl Query {
             retry_at: None,
             error: None,
             is_current: false,
+            is_moving: false,
             current_until: None,
             unsaved_duration: Duration::ZERO,
             shown_writes: None,
@@ -212,7 +215,7 @@ impl Query {
         match (&self.error, &self.confirmed) {
             (Some(message), _) => QueryStatus::Error { message: message.clone() },
             (None, None) => QueryStatus::Loading,
-            (None, Some(_)) if self.is_current && self.current_until > Some(now) && !is_paused => {
+            (None, Some(_)) if (self.is_current || self.is_moving) && self.current_until > Some(now) && !is_paused => {
                 QueryStatus::Current
             }
             (None, Some(confirmed)) => {
@@ -269,7 +272,7 @@ impl Query {
 
     /// A new membership includes every commit before the monotonic time `confirmed_at`.
     pub fn mark_current(&mut self, confirmed_at: Duration) {
-        self.unsaved_duration = Duration::ZERO;
+        (self.unsaved_duration, self.is_moving) = (Duration::ZERO, false);
         (self.current_until, self.is_hidden) = (Some(confirmed_at + CURRENT_AGE_MAX), false);
         (self.is_current, self.error, self.failure_count, self.needs_replacement) =
             (true, None, 0, false);
@@ -277,7 +280,7 @@ impl Query {
 
     /// Forgets everything about the subscription, and returns it.
     pub fn take_subscription(&mut self) -> Option<Subscription> {
-        (self.is_current, self.current_until) = (false, None);
+        (self.is_current, self.is_moving, self.current_until) = (false, false, None);
         self.working_set.iter_mut().for_each(WorkingSet::stop_reconciliation);
         self.subscription.take()
     }

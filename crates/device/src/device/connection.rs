@@ -139,6 +139,7 @@ impl Device {
                 self.update_queries(|queries, _| queries.record_node_time(0));
             }
             ServerMessage::ClockReading { device_time_ms, time_ms } => {
+                self.link.receive_clock_reading(device_time_ms);
                 self.update_queries(|queries, log| {
                     queries.receive_clock_reading(log, device_time_ms, time_ms)
                 })
@@ -171,7 +172,12 @@ impl Device {
             }
             ServerMessage::Confirmation(confirmation) => {
                 self.link.receive_heartbeat();
+                let has_uplink = self.link.check_uplink(confirmation.time_ms, self.now.monotonic);
                 self.update_queries(|queries, _| queries.receive_confirmation(confirmation));
+                if !has_uplink {
+                    self.last_error = Some("the node has not answered a heartbeat".into());
+                    self.close_link();
+                }
             }
             ServerMessage::Close { error, urls } => self.receive_close(error, urls),
             ServerMessage::SetData(piece) => self.queries.receive_set_data(piece)?,
@@ -202,6 +208,7 @@ impl Device {
     }
 
     fn receive_push_reply(&mut self, reply: PushReply) {
+        self.link.receive_push_reply();
         if let Some(_committed_id) = self.writes.receive_push_reply(&reply, self.now.monotonic) {
             self.last_error = None;
             #[cfg(feature = "test-faults")]
@@ -212,7 +219,10 @@ impl Device {
     }
 
     fn receive_close(&mut self, error: WireError, urls: Vec<String>) {
+        let is_move = error.code == ErrorCode::Redirect;
+        let deadlines = if is_move { self.queries.list_status_deadlines() } else { Vec::new() };
         self.update_link(|link, now| link.receive_close(&error, urls, now));
+        self.queries.keep_current_during_move(deadlines);
         self.last_error = Some(error.message);
         if error.code == ErrorCode::Revoked
             && let Err(error) = self.receive_revocation()

@@ -3,12 +3,14 @@
 mod connecting;
 mod dialer;
 mod dials;
+mod uplink;
 
 use std::time::Duration;
 
 pub(crate) use dialer::{Dialer, Failure};
 use dials::Dials;
 use muster_protocol::{Attempt, ClientMessage, DeviceMultiplexer, ErrorCode, WireError};
+use uplink::UplinkMonitor;
 
 use crate::ConnectionStatus;
 use crate::random::Random;
@@ -83,6 +85,7 @@ struct OpenConnection {
     /// The node sends nothing until the token is refreshed, so no result is current.
     is_paused: bool,
     outbox: Vec<ClientMessage>,
+    uplink: UplinkMonitor,
 }
 
 impl OpenConnection {
@@ -180,8 +183,10 @@ impl Link {
         connection.queue_heartbeat(HEARTBEAT_INTERVAL, now);
         let messages: Vec<_> =
             hello.into_iter().chain(connection.outbox.drain(..)).chain(messages).collect();
+        connection.uplink.record_messages(&messages);
         self.multiplexer.send_messages(messages, now);
         let frame = self.multiplexer.poll_frame(now)?;
+        connection.uplink.record_frame(frame.len());
         self.sent_byte_count += frame.len() as u64;
         Some(Action::Send { connection: connection.id, frame })
     }
@@ -201,6 +206,23 @@ impl Link {
 
     pub fn receive_heartbeat(&mut self) {
         self.timeout_count = 0;
+    }
+
+    pub fn receive_clock_reading(&mut self, device_time_ms: u64) {
+        self.connection.iter_mut().for_each(|open| open.uplink.record_answer(device_time_ms));
+    }
+
+    pub fn receive_push_reply(&mut self) {
+        self.connection.iter_mut().for_each(|open| open.uplink.has_unanswered_request = false);
+    }
+
+    /// Call it for each confirmation. Returns false if the node no longer gets this connection's bytes.
+    pub fn check_uplink(&mut self, node_time_ms: u64, now: Duration) -> bool {
+        let Some(connection) = &mut self.connection else { return true };
+        if connection.uplink.has_unanswered_request {
+            connection.queue_heartbeat(Duration::ZERO, now);
+        }
+        !connection.uplink.is_stalled(node_time_ms)
     }
 
     pub fn set_paused(&mut self, is_paused: bool) {

@@ -7,7 +7,7 @@ use muster_protocol::{ClientMessage, Confirmation};
 use super::{Effect, Queries};
 use crate::query::Query;
 use crate::write_log::WriteLog;
-use crate::{QueryStatus, Time};
+use crate::{QueryId, QueryStatus, Time};
 
 /// After a crash, an unchanged result looks older than it is by up to this much.
 const UNSAVED_DURATION_MAX: Duration = Duration::from_secs(10);
@@ -139,6 +139,23 @@ impl Queries {
     /// When the next result stops being current, unless a node confirms it first.
     pub(super) fn get_status_deadline(&self) -> Option<Duration> {
         self.by_id.values().filter_map(|query| query.current_until).min()
+    }
+
+    /// When each membership that is current expires.
+    pub fn list_status_deadlines(&self) -> Vec<(QueryId, Duration)> {
+        let is_paused = self.connection.as_ref().is_some_and(|connection| connection.is_paused);
+        (self.by_id.iter())
+            .filter(|(_, own)| own.get_status(is_paused, self.now.monotonic) == QueryStatus::Current)
+            .filter_map(|(&id, query)| Some((id, query.current_until?)))
+            .collect()
+    }
+
+    /// A node has sent the device to another one. That is no failure, and the data is as recent as before.
+    pub fn keep_current_during_move(&mut self, deadlines: Vec<(QueryId, Duration)>) {
+        for (id, deadline) in deadlines {
+            let query = self.get_query(id);
+            (query.is_moving, query.current_until) = (true, Some(deadline));
+        }
     }
 
     pub(super) fn expire_confirmations(&mut self) {

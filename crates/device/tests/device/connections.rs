@@ -164,6 +164,41 @@ fn a_refusal_delays_only_its_node_and_a_redirect_is_followed_at_once() {
     assert_eq!(script.get_url(), Some("ws://a"));
 }
 
+#[test]
+fn a_result_stays_current_during_a_move_until_it_is_five_seconds_old() {
+    for (code, is_current) in [(ErrorCode::Redirect, true), (ErrorCode::Unavailable, false)] {
+        let mut script = Script::start(&[("stock", &[(1, 5)])]);
+        script.advance_time(SECOND * 2);
+        close_connection(&mut script, code, 0, &["ws://b"]);
+        script.connect();
+        // It is about the new connection's checkpoints, of which there is none yet.
+        script.advance_time(SECOND * 2);
+        script.receive_confirmation(std::time::Duration::ZERO);
+        assert_eq!(script.get_result("stock").status == QueryStatus::Current, is_current);
+        script.advance_time(SECOND);
+        assert!(matches!(script.get_result("stock").status, QueryStatus::Stale { .. }));
+    }
+}
+
+#[test]
+fn a_connection_is_replaced_if_the_node_confirms_results_but_reads_nothing() {
+    for is_answered in [false, true] {
+        let mut script = Script::start(&[("stock", &[(1, 5)])]);
+        script.take_part(1);
+        let mut second_count = 0;
+        while second_count < 14 && script.get_status().connection == ConnectionStatus::Connected {
+            second_count += 1;
+            script.advance_time(SECOND);
+            let time_ms = script.get_time_ms();
+            if is_answered {
+                script.receive_clock_reading(time_ms);
+            }
+            script.receive(ServerMessage::Confirmation(Confirmation { time_ms, ..Default::default() }));
+        }
+        assert!(if is_answered { second_count == 14 } else { (6..=8).contains(&second_count) });
+    }
+}
+
 fn refuse_for_lost_stream(script: &mut Script, url: &str, other_urls: &[&str]) -> Attempt {
     while script.get_url().is_none() {
         script.advance_time(SECOND / 100);
