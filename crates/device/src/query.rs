@@ -215,7 +215,11 @@ impl Query {
         match (&self.error, &self.confirmed) {
             (Some(message), _) => QueryStatus::Error { message: message.clone() },
             (None, None) => QueryStatus::Loading,
-            (None, Some(_)) if (self.is_current || self.is_moving) && self.current_until > Some(now) && !is_paused => {
+            (None, Some(_))
+                if (self.is_current || self.is_moving)
+                    && self.current_until > Some(now)
+                    && !is_paused =>
+            {
                 QueryStatus::Current
             }
             (None, Some(confirmed)) => {

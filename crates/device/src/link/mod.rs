@@ -213,13 +213,13 @@ impl Link {
     }
 
     pub fn receive_push_reply(&mut self) {
-        self.connection.iter_mut().for_each(|open| open.uplink.has_unanswered_request = false);
+        self.connection.iter_mut().for_each(|open| open.uplink.record_push_reply());
     }
 
     /// Call it for each confirmation. Returns false if the node no longer gets this connection's bytes.
     pub fn check_uplink(&mut self, node_time_ms: u64, now: Duration) -> bool {
         let Some(connection) = &mut self.connection else { return true };
-        if connection.uplink.has_unanswered_request {
+        if connection.uplink.needs_heartbeat() {
             connection.queue_heartbeat(Duration::ZERO, now);
         }
         !connection.uplink.is_stalled(node_time_ms)

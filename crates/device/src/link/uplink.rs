@@ -16,7 +16,7 @@ pub(super) struct UplinkMonitor {
     /// The time of the oldest unanswered heartbeat, and `unproven_byte_count` before it.
     heartbeat: Option<(u64, u64)>,
     /// A push or a subscription has been sent, and neither a heartbeat nor a push's reply has followed.
-    pub has_unanswered_request: bool,
+    has_unanswered_request: bool,
 }
 
 impl UplinkMonitor {
@@ -33,6 +33,15 @@ impl UplinkMonitor {
                 _ => {}
             }
         }
+    }
+
+    pub fn record_push_reply(&mut self) {
+        self.has_unanswered_request = false;
+    }
+
+    /// After many bytes, a heartbeat's timeout would be so long that the periodic one does as well.
+    pub fn needs_heartbeat(&self) -> bool {
+        self.has_unanswered_request && MS_PER_BYTE * self.unproven_byte_count < ANSWER_TIMEOUT_MS
     }
 
     pub fn record_frame(&mut self, byte_count: usize) {

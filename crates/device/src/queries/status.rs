@@ -145,7 +145,9 @@ impl Queries {
     pub fn list_status_deadlines(&self) -> Vec<(QueryId, Duration)> {
         let is_paused = self.connection.as_ref().is_some_and(|connection| connection.is_paused);
         (self.by_id.iter())
-            .filter(|(_, own)| own.get_status(is_paused, self.now.monotonic) == QueryStatus::Current)
+            .filter(|(_, own)| {
+                own.get_status(is_paused, self.now.monotonic) == QueryStatus::Current
+            })
             .filter_map(|(&id, query)| Some((id, query.current_until?)))
             .collect()
     }

@@ -193,7 +193,10 @@ fn a_connection_is_replaced_if_the_node_confirms_results_but_reads_nothing() {
             if is_answered {
                 script.receive_clock_reading(time_ms);
             }
-            script.receive(ServerMessage::Confirmation(Confirmation { time_ms, ..Default::default() }));
+            script.receive(ServerMessage::Confirmation(Confirmation {
+                time_ms,
+                ..Default::default()
+            }));
         }
         assert!(if is_answered { second_count == 14 } else { (6..=8).contains(&second_count) });
     }
