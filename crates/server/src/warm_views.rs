@@ -17,7 +17,7 @@ use tokio_postgres::types::Type;
 
 use crate::ServerError;
 use crate::node::Node;
-use crate::placement::{Profile, Role, Route};
+use crate::placement::{LoadMonitor, Profile, Role, Route};
 use crate::registry::POLL_INTERVAL;
 use crate::session::{Session, lock};
 
@@ -26,6 +26,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 const WRITE_BATCH_SIZE: usize = 256;
 /// One batch per interval takes about one core of PostgreSQL.
 const LOAD_BATCH_SIZE: i64 = 64;
+/// The subjects of other nodes in a batch of a busy node, which has one such batch per `POLL_INTERVAL`.
+const BUSY_BATCH_SIZE: i64 = 8;
 const LOAD_INTERVAL: Duration = Duration::from_millis(150);
 /// The parameters in one hint. Views beyond it are left out.
 const HINT_SIZE_MAX: usize = 32 << 10;
@@ -66,7 +68,13 @@ pub(crate) async fn wait_for_peer_prefetches(node: &Node) -> Result<(), ServerEr
 }
 
 pub(crate) async fn keep_views_warm(node: Arc<Node>) {
-    let mut exchange = HintExchange { node, reset_count: None, epoch: None, expired_at: None };
+    let mut exchange = HintExchange {
+        load: LoadMonitor::new(&node),
+        node,
+        reset_count: None,
+        epoch: None,
+        expired_at: None,
+    };
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if exchange.node.find_problem().is_none()
@@ -79,6 +87,7 @@ pub(crate) async fn keep_views_warm(node: Arc<Node>) {
 
 struct HintExchange {
     node: Arc<Node>,
+    load: LoadMonitor,
     /// The stream's reset count and epoch at the last exchange.
     reset_count: Option<u64>,
     epoch: Option<u64>,
@@ -190,8 +199,16 @@ impl HintExchange {
                 SELECT subject, is_second FROM muster.view_hints WHERE url = $1 AND NOT is_loaded
                 ORDER BY is_second LIMIT $2 FOR UPDATE SKIP LOCKED)
             UPDATE muster.view_hints SET is_loaded = true
-            WHERE (subject, is_second) IN (TABLE batch) RETURNING subject, is_second, views";
-        let parameters = [(&self.node.url as _, Type::TEXT), (&LOAD_BATCH_SIZE as _, Type::INT8)];
+            WHERE (subject, is_second) IN (
+                SELECT * FROM batch WHERE NOT is_second UNION ALL (SELECT * FROM batch WHERE is_second LIMIT $3))
+            RETURNING subject, is_second, views";
+        let second_count =
+            if self.load.is_busy(&self.node) { BUSY_BATCH_SIZE } else { LOAD_BATCH_SIZE };
+        let parameters = [
+            (&self.node.url as _, Type::TEXT),
+            (&LOAD_BATCH_SIZE as _, Type::INT8),
+            (&second_count as _, Type::INT8),
+        ];
         let rows = self.node.database.query(PooledStatement::BACKGROUND, sql, &parameters).await?;
         let definitions = self.node.definitions.load_full();
         let mut views_by_partition = vec![Vec::new(); self.node.partitions.len()];

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use muster_stream::{Lane, Owner};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio_postgres::error::SqlState;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::budget::ShardSize;
@@ -29,6 +30,10 @@ use crate::pool::{DatabaseSession, Primary};
 
 /// After a connection could not be opened, the node uses only its open ones for this long.
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Pushes wait this long for a primary that is down, by when the change stream has recognized a failover
+/// and holds them. A refused one would return after its device's backoff, and not with the new primary.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The statements of one class share connections. Neither reads nor writes can take the other's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +62,8 @@ struct ClassState {
     busy_count: usize,
     /// Until then the queue's limits are below `budget`, because the server has refused a connection.
     restricted_until: Option<Instant>,
+    /// The first of the failures to open a connection since the class last had one.
+    unreachable_since: Option<Instant>,
 }
 
 impl ClassState {
@@ -94,6 +101,7 @@ impl Scheduler {
             idle_sessions: Vec::new(),
             busy_count: 0,
             restricted_until: None,
+            unreachable_since: None,
         };
         Arc::new(Self {
             connector,
@@ -242,10 +250,19 @@ impl Lease {
         Some(session)
     }
 
+    /// Returns whether the statement should wait for the primary. The engines repeat reads by themselves.
+    fn record_open_failure(&self, error: &Error) -> bool {
+        let is_down = error.is_transient()
+            && error.get_code().is_none_or(|code| *code == SqlState::CANNOT_CONNECT_NOW);
+        let since = *self.lock_class().unreachable_since.get_or_insert_with(Instant::now);
+        is_down && self.class == Class::Write && since.elapsed() < OUTAGE_TIMEOUT
+    }
+
     fn return_session(&self, session: IdleSession) {
         let mut state = self.lock_class();
         self.set_has_session(&mut state, false);
         state.idle_sessions.push(session);
+        state.unreachable_since = None;
     }
 
     fn set_has_session(&self, state: &mut ClassState, has_session: bool) {

@@ -27,6 +27,9 @@ const TIME_SLICE_MIN: Duration = Duration::from_millis(100);
 /// A cold cache slows every statement, so a wait for a data file counts this many times less.
 const READ_TIME_DIVISOR: u32 = 10;
 
+/// Between the attempts to reach a server that is down.
+const OPEN_INTERVAL: Duration = Duration::from_millis(250);
+
 /// How a statement competes for a connection.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
@@ -153,10 +156,13 @@ impl Pool {
             };
             match result {
                 Ok(session) => break (lease, session),
-                Err(error) if !scheduler.restrict_to_open_sessions(self.class) => {
-                    return Err(error);
+                Err(error) if scheduler.restrict_to_open_sessions(self.class) => {
+                    tracing::debug!(%error, "waiting for an open connection");
                 }
-                Err(error) => tracing::debug!(%error, "waiting for an open connection"),
+                Err(error) if lease.record_open_failure(&error) => {
+                    let _ = tokio::time::timeout(OPEN_INTERVAL, changes.changed()).await;
+                }
+                Err(error) => return Err(error),
             }
         };
         let loss = scheduler.monitor.wait_until_lost(&own.session);

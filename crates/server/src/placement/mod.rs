@@ -4,6 +4,7 @@
 mod assignment;
 mod census;
 mod directory;
+mod load;
 mod profile;
 mod router;
 mod updates;
@@ -13,6 +14,7 @@ use std::time::Instant;
 pub(crate) use assignment::rank_nodes;
 pub(crate) use census::exchange_censuses;
 pub(crate) use directory::{Directory, Role};
+pub(crate) use load::LoadMonitor;
 use muster_protocol::{DeviceId, ErrorCode};
 pub(crate) use profile::Profile;
 pub(crate) use router::{Route, Router};

@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 
 use muster_protocol::ServerMessage;
 
-use super::create_redirect;
+use super::{LoadMonitor, create_redirect};
 use crate::node::Node;
 use crate::registry::POLL_INTERVAL;
 use crate::session::{Session, lock};
 
 /// The time that a device's new first node has to prefetch its views before the device moves.
 const MOVE_DELAY: Duration = Duration::from_secs(60);
-/// Per `POLL_INTERVAL`.
+/// Per `POLL_INTERVAL`. A busy node moves one, so that the moves end even if it stays busy.
 const MOVE_COUNT_MAX: usize = 16;
 
 /// A device moves only because its first node changed during its connection. One that cannot reach
@@ -22,6 +22,7 @@ const MOVE_COUNT_MAX: usize = 16;
 pub(crate) async fn update_routes(node: Arc<Node>) {
     // A session gets its `Welcome` shortly after it is routed, so each change causes two passes.
     let (mut versions, mut moves) = ([0; 3], VecDeque::<(Instant, Weak<Session>)>::new());
+    let mut load = LoadMonitor::new(&node);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         versions = [lock(&node.router).version, versions[0], versions[1]];
@@ -34,7 +35,7 @@ pub(crate) async fn update_routes(node: Arc<Node>) {
                 tokio::task::coop::consume_budget().await;
             }
         }
-        for _ in 0..MOVE_COUNT_MAX {
+        for _ in 0..if load.is_busy(&node) { 1 } else { MOVE_COUNT_MAX } {
             let Some((_, session)) = moves.pop_front_if(|(time, _)| *time <= now) else { break };
             if session.upgrade().is_some_and(|session| !move_session(&node, &session)) {
                 moves.push_back((now + MOVE_DELAY, session));
