@@ -47,3 +47,9 @@ of one run had 209 redirects a minute after the first sync, and the report had 2
 they move 60 s later, 16 at a time. A run that ended during a move saw them disconnected. No failing run was logged, so the last step is inferred.
 
 A move is no failure, and the data is as recent as it was. The device now keeps each result `current` until it is 5 s old or the next node confirms it.
+
+## A download that started again
+
+The heartbeats against a stalled uplink changed the timing of the simulated slow links, and one case then took 211 s for 125 s of bytes. The heartbeats were not the cause.
+A resumed transfer leads to an old version of its list. If the engine sent a checkpoint before it learnt of that transfer, it dropped the version at the acknowledgement,
+and after the next reset the device downloaded 170 kB again. The engine now keeps the replaced versions until the transfer has ended.

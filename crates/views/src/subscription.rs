@@ -24,6 +24,8 @@ pub(crate) struct Subscription {
     pub is_behind: bool,
     /// The device is still receiving `base`.
     pub is_transferring: bool,
+    /// The versions that `base` replaced before the engine learnt of the transfer, which may lead to one of them.
+    pub transferred_versions: Vec<Arc<Version>>,
     /// The last one that the device was sent.
     pub link_position: Option<Position>,
     pub is_reexecuted: bool,
@@ -90,6 +92,9 @@ impl Subscription {
     }
 
     pub fn release(self, session: SessionId, registry: &mut Registry, retention: Retention) {
+        for version in self.transferred_versions {
+            registry.retain_version(self.view, version);
+        }
         if let Base::Version(version) = self.base {
             registry.retain_version(self.view, version);
         }

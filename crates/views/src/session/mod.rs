@@ -90,6 +90,7 @@ impl EngineSession {
             is_confirmed: false,
             is_behind: true,
             is_transferring: false,
+            transferred_versions: Vec::new(),
             link_position: None,
             is_reexecuted: registry
                 .get_view(view)
@@ -159,6 +160,9 @@ impl EngineSession {
     pub fn set_transferring(&mut self, id: SubscriptionId, is_transferring: bool) {
         if let Some(subscription) = self.subscriptions.iter_mut().find(|other| other.id == id) {
             (subscription.is_transferring, subscription.is_behind) = (is_transferring, true);
+            let replaced = (self.unacknowledged.iter().flatten())
+                .filter(|(view, _)| is_transferring && *view == subscription.view);
+            subscription.transferred_versions = replaced.map(|(_, own)| own.clone()).collect();
         }
     }
 
