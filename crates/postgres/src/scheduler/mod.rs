@@ -279,3 +279,30 @@ impl Drop for Lease {
         state.update_limits(now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::{Either, select};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn push_waits_a_bounded_time_for_a_primary_that_is_down_and_a_read_does_not() {
+        // It is bound and does not listen, so it refuses connections.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("postgresql://user@{}/name", socket.local_addr().unwrap());
+        let connector = Arc::new(Connector::parse(&url).unwrap());
+        let (endpoint, database_id) = (connector.endpoints[0].clone(), Default::default());
+        let primary = watch::Sender::new(Primary { endpoint, database_id, epoch: 1, generation: 0 });
+        let scheduler = Scheduler::new(connector, primary.subscribe(), &Options::new(&url));
+        let run = async |class| {
+            let pool = scheduler.create_pool(class, OUTAGE_TIMEOUT, "");
+            pool.run(Lane::Single, async |_, _| Ok(())).await.unwrap_err()
+        };
+        let start_time = Instant::now();
+        let first = select(Box::pin(run(Class::Read)), Box::pin(run(Class::Write))).await;
+        let Either::Left((_, push)) = first else { panic!("the push has failed first") };
+        assert!(push.await.is_transient() && start_time.elapsed() >= OUTAGE_TIMEOUT);
+    }
+}
