@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use muster_protocol::ServerMessage;
+use muster_protocol::{ClientMessage, ServerMessage};
 
 use crate::harness::*;
 
@@ -51,11 +51,12 @@ fn a_locked_table_makes_its_join_stale_and_leaves_the_plain_list_current() {
 }
 
 #[test]
-fn a_stopped_uplink_makes_only_the_changing_list_stale() {
+fn missing_acknowledgements_make_only_the_changing_list_stale() {
     let cluster = Cluster::start(1);
     let mut device = cluster.start_device(1, &[OPEN_JOBS, NOTES]);
     let proxy = &cluster.nodes[0].proxy;
-    proxy.hold_from_device(|_| true);
+    // Without its heartbeats, the device would replace the connection.
+    proxy.hold_from_device(|message| !matches!(message, ClientMessage::Heartbeat { .. }));
     // The node leaves at most four checkpoints unacknowledged.
     for priority in [1, 2, 1, 2, 4] {
         cluster.run_sql(&format!("UPDATE jobs SET priority = {priority} WHERE id = make_id(1)"));
