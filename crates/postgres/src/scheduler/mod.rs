@@ -294,7 +294,8 @@ mod tests {
         let url = format!("postgresql://user@{}/name", socket.local_addr().unwrap());
         let connector = Arc::new(Connector::parse(&url).unwrap());
         let (endpoint, database_id) = (connector.endpoints[0].clone(), Default::default());
-        let primary = watch::Sender::new(Primary { endpoint, database_id, epoch: 1, generation: 0 });
+        let primary =
+            watch::Sender::new(Primary { endpoint, database_id, epoch: 1, generation: 0 });
         let scheduler = Scheduler::new(connector, primary.subscribe(), &Options::new(&url));
         let run = async |class| {
             let pool = scheduler.create_pool(class, OUTAGE_TIMEOUT, "");
