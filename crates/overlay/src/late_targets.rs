@@ -13,7 +13,7 @@ use crate::entry::EntryPath;
 use crate::log::Log;
 use crate::members::{MemberChanges, Members};
 use crate::mutation::LoggedMutation;
-use crate::tables::{Image, Presence, RowId};
+use crate::tables::{Datum, Image, Presence, RowId};
 use crate::{MutationId, Overlay};
 
 /// Each pass follows one more link of a chain of upserts that conflict with each other.
@@ -122,7 +122,7 @@ impl Overlay {
         let oldest_watermark =
             memberships.iter().map(|own| own.progress.watermark).fold(decided_id, MutationId::min);
         let create_target = |row: &RowId| {
-            find_newest_copy(&memberships, row.clone()).unwrap_or_else(|| {
+            find_newest_copy(&self.log, &memberships, row.clone()).unwrap_or_else(|| {
                 // A membership that is behind an accepted insert has the row only from the log.
                 let is_accepted_insert = |id: &&MutationId| {
                     let mut writes = self
@@ -201,13 +201,30 @@ fn iter_changed_inserts<'a>(
     writes.map(|own| own.row.clone()).filter(|row| left.changes_row(row) != right.changes_row(row))
 }
 
-/// Returns `row` with its values at the newest position that has it, and that position's watermark.
-fn find_newest_copy(memberships: &[&Members], row: RowId) -> Option<(RowId, Image, MutationId)> {
-    let mut positions = memberships.chunk_by(|left, right| left.progress == right.progress);
-    let (image, watermark) = positions.find_map(|position| {
+/// Returns `row` with its values at the newest position that has it, and that position's watermark. The
+/// other columns come from older copies, as for a new mutation, unless the row is known to have changed since.
+fn find_newest_copy(
+    log: &Log,
+    memberships: &[&Members],
+    row: RowId,
+) -> Option<(RowId, Image, MutationId)> {
+    let positions = memberships.chunk_by(|left, right| left.progress == right.progress);
+    let mut copies = positions.filter_map(|position| {
         let image = Image::merge_all(position.iter().filter_map(|own| own.get_image(&row).0))?;
         Some((image, position[0].progress.watermark))
-    })?;
+    });
+    let (mut image, watermark) = copies.next()?;
+    for (older, older_watermark) in copies {
+        let mut decided = log.iter_after(older_watermark).take_while(|own| own.id <= watermark);
+        let is_contradicted =
+            |(column, datum): (usize, &Datum)| datum.contradicts_older(older.get_datum(column));
+        if decided.any(|own| own.has_filter() || own.writes.has_row(&row))
+            || image.iter_known().any(is_contradicted)
+        {
+            break;
+        }
+        image.merge_older(&older);
+    }
     Some((row, image, watermark))
 }
 

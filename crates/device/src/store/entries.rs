@@ -33,7 +33,7 @@ pub(super) fn save_changes(
     let log_size: i64 = transaction.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
     let mut bytes = Vec::new();
     for (key, entry) in changes {
-        append_item(&(&key[..], entry.as_deref()), &mut bytes);
+        append_item(&(key, entry), &mut bytes);
         if log_size.cast_unsigned().saturating_add(bytes.len() as u64) > LOG_SIZE_MAX {
             return merge_log(transaction).and_then(|()| write_entries(transaction, id, changes));
         }

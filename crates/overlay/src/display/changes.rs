@@ -122,6 +122,8 @@ impl Display {
         is_exhaustive: bool,
         progress: Progress,
     ) -> ChangedRows {
+        self.changes.former_members.reserve(changes.len());
+        self.changes.roots.reserve(changes.len());
         for (key, _) in changes {
             self.changes
                 .former_members
