@@ -11,10 +11,10 @@ use crate::auth::TOKEN_SIZE_MAX;
 use crate::claim_history::load_claim_sets;
 use crate::claims::{encode_database_claims, is_same_claim};
 use crate::config::AuthConfig;
+use crate::connections::session::Session;
 use crate::error::create_error;
 use crate::node::Node;
 use crate::push_binding::find_receipt;
-use crate::session::Session;
 
 /// A device repeats the claims before each push, so only those of its pushes in flight matter.
 const RECORDED_SIZE_MAX: usize = 1 << 20;

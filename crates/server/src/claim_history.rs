@@ -11,8 +11,8 @@ use tokio_postgres::types::Type;
 use uuid::Uuid;
 
 use crate::ServerError;
+use crate::connections::session::{Session, lock};
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 /// The read of the revocations shares their connection, and the node closes every session if it is late.
 pub(crate) const PIPELINED_RECORD_COUNT_MAX: usize = 8;

@@ -8,9 +8,9 @@ use muster_postgres::PooledStatement;
 use muster_protocol::{Commit, ErrorCode, Position, SeenCommits, ServerMessage, WireError};
 use tokio_postgres::types::{PgLsn, Type};
 
+use crate::connections::session::{Session, lock};
 use crate::error::create_error;
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 /// It has no row unless the connection leads to the server of epoch `$1`.
 const LOSS_SQL: &str =

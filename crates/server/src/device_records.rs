@@ -12,9 +12,9 @@ use tokio_postgres::types::Type;
 use uuid::Uuid;
 
 use crate::ServerError;
+use crate::connections::session::{Session, lock};
 use crate::definitions::format_definition_id;
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 const BATCH_INTERVAL: Duration = Duration::from_secs(5);
 /// If its node is killed, a device's last contact is recorded at most this much too early.

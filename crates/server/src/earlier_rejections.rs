@@ -12,9 +12,9 @@ use muster_protocol::{ErrorCode, WireError};
 use muster_stream::{Change, Transaction};
 use tokio::sync::Notify;
 
+use crate::connections::session::lock;
 use crate::error::create_error;
 use crate::node::Node;
-use crate::session::lock;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -13,9 +13,9 @@ use tokio_postgres::types::{Json, Type};
 use uuid::Uuid;
 
 use crate::ServerError;
+use crate::connections::session::{Session, lock};
+use crate::connections::transport::Disconnect;
 use crate::node::Node;
-use crate::session::{Session, lock};
-use crate::transport::Disconnect;
 
 /// A replayed push carries each receipt that it overlaps, and must fit a frame.
 const RECEIPT_EFFECT_COUNT_MAX: usize = 100;

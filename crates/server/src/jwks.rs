@@ -8,7 +8,7 @@ use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyOperations, 
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind};
 use tokio::time::Instant;
 
-use crate::tls::decode_text;
+use crate::connections::tls::decode_text;
 use crate::{AuthConfig, ServerError};
 
 /// Tokens with unknown key ids cannot make a node query the issuer more often than this.
@@ -151,7 +151,7 @@ fn list_algorithms(
 
 async fn fetch_document(url: &str) -> Result<Vec<u8>, Box<dyn std::error::Error + Send + Sync>> {
     // reqwest uses the process-wide provider, which may be installed already.
-    let _ = crate::tls::create_crypto_provider().install_default();
+    let _ = crate::connections::tls::create_crypto_provider().install_default();
     // A redirect could lead to a plaintext URL.
     let builder = reqwest::Client::builder()
         .redirect(reqwest::redirect::Policy::none())

@@ -13,26 +13,26 @@ use muster_protocol::{DatabaseId, DeviceId, ErrorCode, Receipt, WireError};
 use muster_views::{EngineOptions, LargeSetOptions};
 use uuid::Uuid;
 
-use crate::admission::Admission;
 use crate::attachments::{Attachments, ObjectStore};
 use crate::auth::{Token, Verifier};
+use crate::connections::admission::Admission;
+use crate::connections::frame_store::FrameStore;
+use crate::connections::session::{Session, SessionTable, lock};
 use crate::control::{ControlConnection, Durability, retry_until_available};
 use crate::definitions::Definitions;
 use crate::device_records::DeviceRecord;
 use crate::earlier_rejections::EarlierRejections;
 use crate::effects::split_receipt;
 use crate::error::{Refusal, create_delayed_error, create_error};
-use crate::frame_store::FrameStore;
 use crate::metrics::Metrics;
+use crate::operations::waits::count_blocked_devices;
 use crate::partitions::Partitions;
 use crate::placement::{Directory, Router};
 use crate::receipts::ReceiptKey;
 use crate::registry::{NodeStatus, Revocations};
 use crate::released_history::check_hold;
-use crate::session::{Session, SessionTable, lock};
 use crate::sets::{SetStorage, Sets};
 use crate::shards::Shards;
-use crate::waits::count_blocked_devices;
 use crate::{Config, Limits, ServerError};
 
 const STREAM_LOST: &str = "the node is not following the change stream";
@@ -75,7 +75,7 @@ pub(crate) struct Node {
     /// Those of ended sessions, until they are written.
     pub device_records: Mutex<Vec<DeviceRecord>>,
     pub sessions: SessionTable,
-    pub transfers: crate::transfers::TransferCache,
+    pub transfers: crate::connections::transfers::TransferCache,
     pub frames: FrameStore,
     pub next_session_id: AtomicU64,
     pub is_draining: AtomicBool,

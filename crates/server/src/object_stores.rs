@@ -20,7 +20,7 @@ pub(crate) fn open_object_store(
         let expected = schemes.join(" or ");
         return Err(refuse(&format!("the scheme must be {expected}, and is {}", url.scheme())));
     }
-    let _ = crate::tls::create_crypto_provider().install_default();
+    let _ = crate::connections::tls::create_crypto_provider().install_default();
     let variables = std::env::vars_os().filter_map(|(key, value)| {
         Some((
             key.to_str().filter(|key| key.starts_with("AWS_"))?.to_ascii_lowercase(),

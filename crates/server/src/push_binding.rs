@@ -11,11 +11,11 @@ use muster_protocol::{
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::claims::{apply_claims, format_database_claims};
+use crate::connections::session::{Session, lock};
 use crate::effects::has_recorded_effect;
 use crate::error::create_error;
 use crate::node::Node;
 use crate::receipts::ProvenClaims;
-use crate::session::{Session, lock};
 
 /// Binds the mutations before the first one that must be retried, and returns that one's error.
 pub(crate) fn bind_push(

@@ -15,12 +15,12 @@ use tokio::time::Instant;
 
 use crate::attachments::reject_unproven_writes;
 use crate::changed_claims::{RecordedClaimList, check_changed_claims, get_range_size};
+use crate::connections::session::{Session, lock};
+use crate::connections::transport::FRAME_SIZE_MAX;
 use crate::error::create_error;
 use crate::node::Node;
+use crate::operations::waits::record_wait;
 use crate::push_binding::{bind_push, reserve_memory};
-use crate::session::{Session, lock};
-use crate::transport::FRAME_SIZE_MAX;
-use crate::waits::record_wait;
 
 const PUSH_MUTATION_COUNT_MAX: usize = 1000;
 /// The pushes of one connection that wait, and those in the database's queue.

@@ -25,13 +25,13 @@ use self::retirements::Retirements;
 pub(crate) use self::revocations::Revocations;
 use self::revocations::VERSION_SQL;
 use crate::ServerError;
-use crate::catalog_delivery::reinstates_query;
+use crate::connections::catalog_delivery::reinstates_query;
+use crate::connections::session::lock;
 use crate::control::ControlConnection;
 use crate::definitions::{Definitions, format_definition_id};
 use crate::error::create_error;
 use crate::node::Node;
 use crate::receipts::ReceiptKey;
-use crate::session::lock;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const USAGE_INTERVAL: Duration = Duration::from_secs(5);

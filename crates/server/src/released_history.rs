@@ -10,9 +10,9 @@ use muster_postgres::ReleasedHistory;
 use muster_protocol::{ErrorCode, WireError};
 use muster_stream::StreamEvent;
 
+use crate::connections::session::Session;
 use crate::error::create_error;
 use crate::node::Node;
-use crate::session::Session;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(20);
 const RECORD_SIZE_MAX: usize = 384;

@@ -8,9 +8,9 @@ use muster_protocol::{
 };
 use muster_stream::{FetchError, Lane};
 
+use crate::connections::session::{Session, lock};
 use crate::error::create_error;
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 /// It holds the proofs of more writes than a device has in flight.
 const PROOF_MEMORY_MAX: usize = 16 << 20;

@@ -19,9 +19,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::QUOTA_UNIT_SIZE;
 use super::access::{Proofs, is_hash_readable};
 use super::storage::{StorageError, StoredFile, UploadState};
+use crate::connections::session::{Session, lock};
 use crate::error::{create_delayed_error, create_error};
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 /// A download continues for at most this long after its device has lost the right to it.
 const GRANT_LIFETIME: Duration = Duration::from_secs(10);

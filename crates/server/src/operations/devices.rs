@@ -7,7 +7,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use super::nodes::{NodeReply, ask_nodes};
-use crate::requests::Request;
+use crate::operations::requests::Request;
 use crate::{ServerError, SessionReport};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(30);

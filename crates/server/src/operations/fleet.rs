@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::nodes::ask_nodes;
 use crate::ServerError;
-use crate::requests::Request;
+use crate::operations::requests::Request;
 
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -5,7 +5,9 @@ mod catalogs;
 mod devices;
 mod fleet;
 mod nodes;
+pub(crate) mod requests;
 mod restores;
+pub(crate) mod waits;
 mod writes;
 
 pub use catalogs::*;

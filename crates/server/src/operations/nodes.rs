@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use tokio_postgres::types::Json;
 use uuid::Uuid;
 
-use crate::requests::Request;
+use crate::operations::requests::Request;
 use crate::{NodeStatus, ServerError, VerificationReport};
 
 const REPLY_POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -14,10 +14,10 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Command, Context, Job, SessionStart};
+use crate::connections::session::{Session, lock};
 use crate::definitions::BoundSubscription;
 use crate::error::create_error;
 use crate::metrics::PartitionMetrics;
-use crate::session::{Session, lock};
 
 /// The inputs of each kind that one step takes, so that none starves the others.
 const BATCH_SIZE: usize = 256;

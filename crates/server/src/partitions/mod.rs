@@ -16,13 +16,13 @@ use tokio::time::Instant;
 
 use self::liveness::StreamLiveness;
 use self::stream::{SharedStream, distribute_events, take_snapshots};
-use crate::admission::SetBuildQuota;
-use crate::dedicated_runtime::DedicatedRuntime;
+use crate::connections::admission::SetBuildQuota;
+use crate::connections::session::{Session, lock};
 use crate::definitions::BoundSubscription;
 use crate::metrics::Metrics;
-use crate::session::{Session, lock};
+use crate::process::dedicated_runtime::DedicatedRuntime;
+use crate::process::watchdog::Watchdog;
 use crate::sets::Sets;
-use crate::watchdog::Watchdog;
 use crate::{Config, NodeThread, ServerError};
 
 const COMMAND_QUEUE_SIZE: usize = 4096;

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::Context;
 use super::liveness::StreamLiveness;
-use crate::session::lock;
+use crate::connections::session::lock;
 
 const SNAPSHOT_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while a restarted partition waits for a snapshot.

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
 use crate::ServerError;
+use crate::connections::session::lock;
 use crate::node::Node;
-use crate::session::lock;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Smaller groups than the largest this many are spread evenly enough by their hashes.

@@ -8,6 +8,7 @@ mod load;
 mod profile;
 mod router;
 mod updates;
+pub(crate) mod warm_views;
 
 use std::time::Instant;
 
@@ -23,9 +24,9 @@ pub(crate) use updates::update_routes;
 use self::profile::hash_claim_name;
 use self::router::Estimate;
 use crate::auth::Token;
+use crate::connections::session::lock;
 use crate::error::{Refusal, create_error};
 use crate::node::Node;
-use crate::session::lock;
 
 /// With fewer subjects, a node cannot tell which claim they share.
 const SAMPLE_SIZE_MIN: usize = 8;

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use muster_protocol::ServerMessage;
 
 use super::{LoadMonitor, create_redirect};
+use crate::connections::session::{Session, lock};
 use crate::node::Node;
 use crate::registry::POLL_INTERVAL;
-use crate::session::{Session, lock};
 
 /// The time that a device's new first node has to prefetch its views before the device moves.
 const MOVE_DELAY: Duration = Duration::from_secs(60);

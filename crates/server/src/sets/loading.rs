@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use super::Sets;
 use super::workers::wait_for_task;
-use crate::session::lock;
+use crate::connections::session::lock;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often a node looks for the snapshot that another node is preparing, and for how long.

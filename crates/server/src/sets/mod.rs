@@ -25,11 +25,11 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use self::blobs::BlobBackend;
 pub(crate) use self::sending::{SetInput, send_sets};
 use self::tracking::Input;
-use crate::file_limits::get_file_limits;
+use crate::connections::session::lock;
 use crate::metrics::Metrics;
 use crate::node::Node;
-use crate::session::lock;
-use crate::watchdog::Watchdog;
+use crate::process::file_limits::get_file_limits;
+use crate::process::watchdog::Watchdog;
 use crate::{Config, NodeThread, ServerError};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);

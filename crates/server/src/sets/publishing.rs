@@ -17,7 +17,7 @@ use uuid::Uuid;
 use super::Sets;
 use super::blobs::BlobBackend;
 use super::workers::wait_for_task;
-use crate::session::lock;
+use crate::connections::session::lock;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const UPLOAD_COUNT_MAX: usize = 32;

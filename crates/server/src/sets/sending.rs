@@ -8,9 +8,9 @@ use muster_stream::SetDelivery;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
+use crate::connections::session::{Session, lock};
+use crate::connections::transport::Disconnect;
 use crate::error::create_error;
-use crate::session::{Session, lock};
-use crate::transport::Disconnect;
 
 pub(crate) enum SetInput {
     Target(SetDelivery, Digest),

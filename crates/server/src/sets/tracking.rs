@@ -13,7 +13,7 @@ use muster_stream::{Change, SetCommand, SetDelivery, StreamEvent, Transaction};
 use tokio::sync::oneshot;
 
 use super::Sets;
-use crate::session::lock;
+use crate::connections::session::lock;
 
 /// The inputs that one step takes.
 const BATCH_SIZE: usize = 256;

@@ -23,12 +23,12 @@ pub use self::keys::{ShardKey, assign_shard_key, fence_shard_key, list_shard_key
 pub use self::layout::{LAYOUT_FILE, create_layout_sql};
 pub use self::moves::{MoveOptions, cancel_key_move, move_shard_key, purge_shard_key};
 use crate::ServerError;
+use crate::connections::session::{SessionTable, lock};
 use crate::control::{ControlConnection, Durability};
 use crate::error::create_error;
 use crate::placement::rank_nodes;
 use crate::receipts::ReceiptKey;
 use crate::registry::{POLL_INTERVAL, read_ready_urls};
-use crate::session::{SessionTable, lock};
 
 /// The change stream reports a fence as the invalidation of a table in the schema `muster`, whose
 /// name is this prefix and the key.

@@ -11,8 +11,8 @@ use uuid::Uuid;
 
 use super::{GENERATION_SQL, Shard, Shards};
 use crate::ServerError;
+use crate::connections::session::{Session, lock};
 use crate::error::{create_delayed_error, create_error};
-use crate::session::{Session, lock};
 
 /// The longest wait for another shard whose answer a device can do without.
 const OTHER_SHARD_TIMEOUT: Duration = Duration::from_secs(1);

@@ -12,8 +12,8 @@ use muster_stream::SetId;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
+use crate::connections::session::lock;
 use crate::error::{create_delayed_error, create_error};
-use crate::session::lock;
 
 const UNAUTHENTICATED_FREE_SIZE: usize = 32 << 10;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(60);

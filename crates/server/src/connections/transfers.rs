@@ -8,8 +8,8 @@ use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
 use crate::auth::Token;
+use crate::connections::session::{Session, lock};
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 /// For the devices that are not connected. It holds the largest list twice.
 const CACHE_SIZE: u64 = 128 << 20;

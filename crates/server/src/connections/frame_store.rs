@@ -16,8 +16,8 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Config;
+use crate::connections::session::lock;
 use crate::error::create_error;
-use crate::session::lock;
 
 /// A smaller frame counts as part of its connection.
 const STORED_SIZE_MIN: usize = 16 << 10;

@@ -14,19 +14,19 @@ use tokio::time::{Instant, timeout};
 
 use crate::auth::{TOKEN_SIZE_MAX, Token};
 use crate::claim_history::record_claims;
+use crate::connections::outgoing::{report_waiting, write_frames};
+use crate::connections::session::{Session, SessionQueues, lock};
+use crate::connections::transport::{Disconnect, FRAME_SIZE_MAX, Reader, Writer};
 use crate::definitions::BoundSubscription;
 use crate::device_history::DeviceHistory;
 use crate::device_records::record_disconnection;
 use crate::error::{Refusal, create_error};
 use crate::node::Node;
-use crate::outgoing::{report_waiting, write_frames};
 use crate::partitions::{Command, SessionStart};
 use crate::placement::Role;
 use crate::pushes::PushQueue;
 use crate::released_history::check_hold;
-use crate::session::{Session, SessionQueues, lock};
 use crate::sets::{SetInput, send_sets};
-use crate::transport::{Disconnect, FRAME_SIZE_MAX, Reader, Writer};
 
 /// After this wait for the change stream, the device finds out whether another node has it.
 const STREAM_WAIT_TIMEOUT: Duration = Duration::from_secs(8);

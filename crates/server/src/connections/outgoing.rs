@@ -13,12 +13,12 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::claim_history::load_decision_claims;
+use crate::connections::session::Session;
+use crate::connections::transport::{Disconnect, Writer};
 use crate::device_history::insert_commits;
 use crate::effects::load_effects;
 use crate::node::Node;
 use crate::partitions::Command;
-use crate::session::Session;
-use crate::transport::{Disconnect, Writer};
 
 /// Just above the interval of the engine's confirmations, which normally keep a connection alive.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2200);

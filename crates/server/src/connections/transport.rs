@@ -19,7 +19,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use tokio_tungstenite::tungstenite::{Error, Message};
 
-use crate::admission::UnauthenticatedMeter;
+use crate::connections::admission::UnauthenticatedMeter;
 use crate::error::{Refusal, create_error};
 use crate::metrics::Metrics;
 

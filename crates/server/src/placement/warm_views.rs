@@ -16,10 +16,10 @@ use muster_views::{Priority, ViewName};
 use tokio_postgres::types::Type;
 
 use crate::ServerError;
+use crate::connections::session::{Session, lock};
 use crate::node::Node;
 use crate::placement::{LoadMonitor, Profile, Role, Route};
 use crate::registry::POLL_INTERVAL;
-use crate::session::{Session, lock};
 
 /// Well below the time for which the engine retains a prefetched view.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);

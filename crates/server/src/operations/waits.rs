@@ -10,8 +10,8 @@ use tokio::time::Instant;
 use tokio_postgres::types::{Json, Type};
 use uuid::Uuid;
 
+use crate::connections::session::{Session, lock};
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 /// A device retries a waiting write every few seconds. One that has stopped, for example because an
 /// operator has rejected the write, is no longer blocked.

@@ -7,9 +7,9 @@ use muster_plan::{Catalog, DefinitionId};
 use muster_protocol::{CatalogRequest, ErrorCode, ServerMessage};
 
 use crate::ServerError;
+use crate::connections::session::{Session, lock};
 use crate::definitions::list_arguments;
 use crate::node::Node;
-use crate::session::{Session, lock};
 
 #[derive(Default)]
 pub(crate) struct CatalogDelivery {

@@ -18,12 +18,14 @@ use tokio::time::Instant;
 use tokio_util::io::InspectReader;
 
 use crate::ServerError;
-use crate::connection::serve_connection;
+use crate::connections::connection::serve_connection;
+use crate::connections::tls::{TlsIdentity, load_tls};
+use crate::connections::transport::{
+    Reader, Writer, accept_native, accept_websocket, send_refusal,
+};
 use crate::error::create_error;
-use crate::file_limits::get_file_limits;
 use crate::node::Node;
-use crate::tls::{TlsIdentity, load_tls};
-use crate::transport::{Reader, Writer, accept_native, accept_websocket, send_refusal};
+use crate::process::file_limits::get_file_limits;
 
 const LISTEN_BACKLOG: u32 = 65_535;
 /// Sockets beyond the connection limit that may be open only to receive a refusal.

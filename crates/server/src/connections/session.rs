@@ -15,15 +15,15 @@ use muster_views::PendingMessage;
 use tokio::sync::{Notify, SetOnce, mpsc};
 
 use crate::auth::Token;
-use crate::catalog_delivery::CatalogDelivery;
+use crate::connections::catalog_delivery::CatalogDelivery;
 use crate::device_history::DeviceHistory;
 use crate::device_records::DeviceActivity;
 use crate::effects::SessionEffects;
 use crate::error::{Refusal, create_error};
+use crate::operations::waits::BlockedWrite;
 use crate::placement::Profile;
+use crate::placement::warm_views::HintState;
 use crate::sets::SetInput;
-use crate::waits::BlockedWrite;
-use crate::warm_views::HintState;
 
 /// Holds an error for every subscription and a reply for every push, with room to spare.
 const OUTBOX_SIZE: usize = 4096;

@@ -14,11 +14,11 @@ use uuid::Uuid;
 
 use crate::ServerError;
 use crate::audit::{format_parameters, verify_views};
+use crate::connections::session::lock;
 use crate::definitions::format_definition_id;
 use crate::device_records::record_devices;
 use crate::node::Node;
 use crate::registry::POLL_INTERVAL;
-use crate::session::lock;
 
 const CONCURRENT_VERIFICATION_COUNT_MAX: usize = 4;
 
