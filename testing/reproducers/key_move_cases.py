@@ -16,6 +16,7 @@ from key_move_support import (
     start_move,
     start_shards,
 )
+from operator_support import create_base_backup, restore_base_backup
 from release_support import LastReleaseDevice
 
 WAITER_SQL = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND {}"
@@ -60,13 +61,17 @@ def moves_under_load_and_back(cluster, _):
 def resumes_after_a_cut_at_any_byte(cluster, _):
     """A proxy ends each attempt a little later than the one before. MOVE_CUT_STEP sets the mean distance in bytes."""
     shard_set = start_shards(cluster)
-    writers = Writers(shard_set, [open_device(shard_set, 1, 1)])
+    writers = Writers(shard_set, [open_device(shard_set, 1, 1)], is_limited=True)
     proxies = [Proxy(cluster.stack, shard.database.port) for shard in shard_set.shards]
     urls = [shard.database.url.replace(str(shard.database.port), str(proxy.port)) for shard, proxy in zip(shard_set.shards, proxies)]
     command = ["muster", "shards", "--database-url", urls[0], "--database-url", urls[1], "move", "1", "1", "--retry-s", "0"]
     generator, byte_limit, states = random.Random(0), 0, set()
     while True:
-        byte_limit += generator.randint(1, 2 * int(os.environ.get("MOVE_CUT_STEP", "2500")))
+        step = generator.randint(1, 2 * int(os.environ.get("MOVE_CUT_STEP", "2500")))
+        # The limit must grow faster than the changes that an attempt has to copy.
+        if (byte_limit + step) // 3000 > byte_limit // 3000:
+            writers.permits.release()
+        byte_limit += step
         for proxy in proxies:
             proxy.downstream_byte_limit = byte_limit
         cut_count = sum(proxy.cut_count for proxy in proxies)
@@ -174,6 +179,34 @@ def is_cancelled_before_the_target_serves(cluster, _):
     return writers.check_writes(source)
 
 
+def restores_of_both_shards_repeat_and_lose_no_write(cluster, _):
+    """The source's backup is from the middle of the move, and the target's from after it."""
+    shard_set = start_shards(cluster)
+    source, target = shard_set.shards
+    device = open_device(shard_set, 1, 1)
+
+    def write(key):
+        device.run_mutation("use", id=key)
+        wait_until(lambda: not device.get_status()["pending_write_count"], f"the write {key!r} is decided")
+
+    write("before both backups")
+    process, session = stop_before_the_switch(shard_set)
+    source_backup_directory = create_base_backup(source)
+    write("copied")
+    session.run_sql("COMMIT")
+    require_success(process)
+    target_backup_directory = create_base_backup(target)
+    write("replayed")
+    restore_base_backup(source, source_backup_directory)
+    require_failure(lambda: shard_set.run_command("move", 1, 1), "outdated")
+    shard_set.run_command("cancel", 1)
+    restore_base_backup(target, target_backup_directory)
+    write("last")
+    marks = [shard.run_sql("SELECT string_agg(id, ', ' ORDER BY id) FROM marks WHERE job_id = 1") for shard in shard_set.shards]
+    require_promise(marks == ["before both backups", "before both backups, copied, last, replayed"] and not device.get_rejections(),
+                    f"{marks} {device.get_rejections()}")
+
+
 def refuses_what_would_be_left_behind(cluster, _):
     """Each error names its cause, and the same command goes on once that is corrected."""
     shard_set = start_shards(cluster, has_nodes=False)
@@ -214,4 +247,4 @@ def refuses_what_would_be_left_behind(cluster, _):
 
 run_cases(moves_under_load_and_back, resumes_after_a_cut_at_any_byte, survives_crashes_of_databases_nodes_and_the_command,
           waits_for_an_open_writer_and_spares_other_keys, notices_a_change_that_no_trigger_records, is_cancelled_before_the_target_serves,
-          refuses_what_would_be_left_behind)
+          restores_of_both_shards_repeat_and_lose_no_write, refuses_what_would_be_left_behind)
