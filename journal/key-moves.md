@@ -39,3 +39,34 @@ The source keeps the rows until `purge`. A target that is restored from before t
 The question to the other shards found only one thing: a release that an undeclared restore had undone. Each shard now records the devices that it has
 taken from another, and the nodes' poll reads those. A node reads them once more when its database's epoch changes, since only that can be a restore.
 A node's poll still grows with the shards, by two small statements each twice a second.
+
+## Measurements
+
+Each row is one run of `testing/reproducers/wicklow_region_moves.py`, with an optimized debug build and PostgreSQL 15. Others kept the
+32-core machine at a load average of about 80, so the times are upper bounds. Each of two regions has two real devices and one SQL writer.
+The other devices exist only as rows. No storm ran.
+
+| Moved key | Copy | Comparison | Pause | Longest wait of its SQL writer; of a device | The same for the other key |
+|---|---|---|---|---|---|
+| 19,000 rows, no standby | 1.2 s for both | | 29 ms | 0.04 s; 0.11 s | 0.03 s; 0.11 s |
+| 1.5 million rows, 2,500 devices, a synchronous standby | 61 s | 51 s | 507 ms | 0.53 s; 1.20 s | 0.33 s; 0.55 s |
+| 98,000 rows under Patroni, with a primary and a node of each shard killed | 9.9 s for both | | 46 ms | 0.64 s; 1.54 s | 0.66 s; 1.98 s |
+
+The pause has no step that depends on the key's rows. It grows with the key's devices and their rejections and effects.
+
+A batch of 250 records for `muster devices` took 3 to 15 ms in the database, with a median of 5 ms in 12 batches. At 333 connections a second that
+is under 1% of a core. No storm was timed with and without it.
+
+## Wrong guesses
+
+- **A role's problems would show before the triggers exist.** The first read of the source came after them, and a policy or a key of the wrong type
+  would have failed every write. Each trigger's condition is now tried first.
+- **A test that cuts each attempt a little later ends.** The writers' changes grew faster than its limit. It now rations them.
+
+## Not done
+
+- The simulator cannot move a key, so no move has run in a storm or under the checker. A device's plan, the dispatcher and the checker each assume one
+  shard for a device. The checker would have to map a position's epoch to its shard, and start the target's history at the switch.
+- A key of 15 million rows has not been moved. At the rate above it takes about 20 minutes. Ranges run one after another, and could run side by side in one exported snapshot.
+- A device reports no SDK version, so `muster devices` shows the protocol's.
+- A new device's first write needs every shard. A directory by a hash of the device's id would reduce that to two.

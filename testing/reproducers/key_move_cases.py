@@ -4,7 +4,7 @@ import os
 import random
 import subprocess
 
-from harness import Proxy, require_promise, run_cases, wait_until
+from harness import Proxy, require_promise, run_cases, run_command, wait_until
 from key_move_support import (
     LAYOUT,
     LEFTOVER_SQL,
@@ -207,6 +207,37 @@ def restores_of_both_shards_repeat_and_lose_no_write(cluster, _):
                     f"{marks} {device.get_rejections()}")
 
 
+def owner_moves_a_key_and_uninstalls(cluster, _):
+    """No superuser runs a command, and the application's role has no access to the schema muster."""
+    shard_set = start_shards(cluster, has_nodes=False)
+    source, target = shard_set.shards
+    for shard in shard_set.shards:
+        shard.run_sql("""CREATE ROLE owner LOGIN REPLICATION; CREATE ROLE office; GRANT ALL ON ALL TABLES IN SCHEMA public TO office;
+            ALTER DATABASE postgres OWNER TO owner; ALTER SCHEMA muster OWNER TO owner;
+            SELECT format('ALTER TABLE %I OWNER TO owner', tablename) FROM pg_tables WHERE schemaname = 'public' \\gexec""")
+        shard.deploy_application()
+
+    def run_as_owner(*arguments):
+        return run_command(*(str(word).replace("postgres@", "owner@") for word in arguments))
+
+    require_failure(lambda: run_as_owner(*shard_set.get_command("move", 1, 1)), "session_replication_role")
+    for shard in shard_set.shards:
+        shard.run_sql("GRANT SET ON PARAMETER session_replication_role TO owner")
+    source.run_sql("ALTER TABLE jobs ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY visible ON jobs USING (true)")
+    require_failure(lambda: run_as_owner(*shard_set.get_command("move", 1, 1)), "row-level security")
+    require_promise(source.run_sql(LEFTOVER_SQL) == "0", "a refused move has left a trigger")
+    source.run_sql("ALTER ROLE owner BYPASSRLS")
+    run_as_owner(*shard_set.get_command("move", 1, 1))
+    source.run_sql("SET ROLE office; INSERT INTO marks VALUES ('stays', 2)")
+    require_failure(lambda: source.run_sql("SET ROLE office; INSERT INTO marks VALUES ('late', 1)"), "has moved")
+    run_as_owner(*shard_set.get_command("purge", 1))
+    shard_set.run_command("move", 2, 1)
+    run_as_owner("muster", "deploy", source.directory / "app", "--database-url", source.database.url)
+    run_as_owner("muster", "uninstall", "--discard-write-streams", "--database-url", source.database.url)
+    source.run_sql("INSERT INTO jobs (region_id) VALUES (1), (2)")
+    require_promise(target.run_sql("SELECT job_id FROM marks WHERE id = 'stays'") == "2", "a row is missing")
+
+
 def refuses_what_would_be_left_behind(cluster, _):
     """Each error names its cause, and the same command goes on once that is corrected."""
     shard_set = start_shards(cluster, has_nodes=False)
@@ -247,4 +278,4 @@ def refuses_what_would_be_left_behind(cluster, _):
 
 run_cases(moves_under_load_and_back, resumes_after_a_cut_at_any_byte, survives_crashes_of_databases_nodes_and_the_command,
           waits_for_an_open_writer_and_spares_other_keys, notices_a_change_that_no_trigger_records, is_cancelled_before_the_target_serves,
-          restores_of_both_shards_repeat_and_lose_no_write, refuses_what_would_be_left_behind)
+          restores_of_both_shards_repeat_and_lose_no_write, owner_moves_a_key_and_uninstalls, refuses_what_would_be_left_behind)

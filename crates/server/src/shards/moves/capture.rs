@@ -68,7 +68,6 @@ fn create_trigger_sql(layout: &Layout, table: &Table, move_id: i64, number: usiz
     format!(
         "CREATE OR REPLACE FUNCTION {function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
          SET search_path FROM CURRENT SET row_security = off SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS {};
-         REVOKE ALL ON FUNCTION {function} FROM PUBLIC;
          CREATE OR REPLACE TRIGGER {trigger} AFTER INSERT OR UPDATE OR DELETE ON {name} FOR EACH ROW EXECUTE FUNCTION {function}();
          ALTER TABLE {} ENABLE ALWAYS TRIGGER {trigger}",
         quote_literal(&body),

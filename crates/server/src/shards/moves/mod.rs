@@ -259,6 +259,10 @@ async fn load_layouts(
                 table.name
             )));
         }
+        // What fails here, such as a policy or a key of another type, would fail every write in a trigger.
+        let membership = layout.format_membership(table, "own");
+        let sql = format!("SELECT {membership} FROM {} AS own LIMIT 0", table.format_relation());
+        tokio::try_join!(source.batch_execute(&sql), target.batch_execute(&sql))?;
     }
     Ok([layout, target_layout])
 }
