@@ -76,6 +76,9 @@ struct Arguments {
     /// A server setting, as NAME=VALUE.
     #[arg(long = "set")]
     settings: Vec<String>,
+    /// The nodes have no connected devices, so they do not warm their connections.
+    #[arg(long)]
+    cold: bool,
     /// SQL that runs before the pushes, such as `UPDATE muster.mutations SET shared_functions = '[]'`.
     #[arg(long, default_value = "")]
     setup_sql: String,
@@ -133,6 +136,11 @@ async fn main() -> Result<()> {
     let sql = "SELECT FROM pg_replication_slots WHERE slot_type = 'logical'";
     while !arguments.own_slots && client.query(sql, &[]).await?.len() > 1 {
         tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    if !arguments.cold {
+        nodes.iter().for_each(|database| database.set_device_count(arguments.devices as usize));
+        // Three rounds of warming.
+        tokio::time::sleep(Duration::from_secs(7)).await;
     }
     if let Some(delay_ms) = arguments.kill_after_ms {
         let database = nodes.remove(0);
