@@ -34,11 +34,11 @@ pub struct Options {
     /// Long backlogs run one transaction at a time while the change stream lags this much, because
     /// writes that outrun it only make every device's lists older.
     pub push_stream_lag_max: Duration,
-    /// A push releases its locks and its connection before its commit is flushed, which raises
-    /// throughput when commits are slow (journal/push-throughput.md). Devices still see and retire
-    /// only what the standbys have flushed. It is off because the database's other users can then
-    /// read a write that a crash undoes until the device pushes it again. Turn it on if pushes
-    /// mostly wait in `SyncRep` or `WALWrite` and nothing acts irreversibly on such a read.
+    /// A push releases its locks and its connection before its commit is flushed. That gains a third
+    /// where writes commit alone, and nothing with declarations (journal/backlog-transactions.md). Devices
+    /// still see and retire only what the standbys have flushed. It is off because the database's other
+    /// users can then read a write that a crash undoes until the device pushes it again. Turn it on if
+    /// triggers cannot be declared, commits are slow, and nothing acts irreversibly on such a read.
     pub has_pipelined_commits: bool,
     /// A push that would make the queue longer than this is answered with `Retry`.
     pub queued_mutation_count_max: usize,

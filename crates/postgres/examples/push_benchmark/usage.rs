@@ -8,7 +8,8 @@ use anyhow::Result;
 use muster_postgres::Client;
 
 const PUSH_CONDITION: &str =
-    "(query LIKE 'CALL muster.push%' OR query LIKE '%muster.release_session_state%')";
+    "(query LIKE 'CALL muster.push%' OR query LIKE '%muster.release_session_state%'
+    OR query LIKE '%muster.warm_session%')";
 
 /// The stage and the CPU time so far of each process of the primary, by process id.
 pub struct CpuTimes(BTreeMap<i32, (String, Duration)>);

@@ -1,7 +1,7 @@
 //! Opens push connections and fills their caches before a storm needs them.
 //!
 //! A session reads the catalogs for about 15 ms per mutation before its first write of it. On all connections at
-//! once, that takes the primary's cores at the start of a storm (journal/push-throughput.md).
+//! once, that takes the primary's cores at the start of a storm (journal/backlog-transactions.md).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
