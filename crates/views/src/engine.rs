@@ -78,12 +78,12 @@ impl Engine {
         let verdict_plans = VerdictPlans::new();
         Self {
             maintainer: Maintainer::new(options.clone(), verdict_plans.streams.clone()),
+            activity: Activity::new(options.activity_counter.clone()),
             options,
             verdict_plans,
             sessions: HashMap::default(),
             opening_sessions: VecDeque::new(),
             timers: BinaryHeap::new(),
-            activity: Activity::default(),
             next_cleanup_at: Duration::ZERO,
             sets: Sets::default(),
             outputs: VecDeque::new(),

@@ -48,6 +48,7 @@ pub use ids::SessionId;
 pub use inspection::*;
 pub use message::PendingMessage;
 pub use options::*;
+pub use pacing::ActivityCounter;
 pub use reexecution::ReexecutionBudget;
 pub use row_pool::RowPools;
 pub use scheduler::Priority;

@@ -8,6 +8,8 @@ use muster_stream::BarrierCounter;
 pub struct EngineOptions {
     /// The engines that follow one stream must have clones of one counter.
     pub barrier_counter: BarrierCounter,
+    /// The engines of a node must have clones of one counter.
+    pub activity_counter: crate::ActivityCounter,
     /// Engines with clones of these share the rows of their common views.
     pub row_pools: crate::RowPools,
     /// Engines with clones of it share the database time of re-executed queries.
@@ -34,7 +36,7 @@ pub struct EngineOptions {
     pub checkpoint_burst: u32,
     /// The longest wait of a change to a view that few devices have, once the burst is used up.
     pub private_checkpoint_interval: Duration,
-    /// In a storm every commit changes views that a whole depot shares. Each active session
+    /// In a storm every commit changes views that a whole depot shares. Each active session of the node
     /// adds this much to the interval of the checkpoints that carry nothing else, up to a maximum.
     pub shared_checkpoint_spacing: Duration,
     pub shared_checkpoint_interval_max: Duration,
@@ -81,6 +83,7 @@ impl Default for EngineOptions {
     fn default() -> Self {
         Self {
             barrier_counter: BarrierCounter::default(),
+            activity_counter: Default::default(),
             row_pools: Default::default(),
             reexecution_budget: Default::default(),
             memory_bytes_max: 4 << 30,
@@ -93,7 +96,7 @@ impl Default for EngineOptions {
             checkpoint_interval: Duration::from_millis(150),
             checkpoint_burst: 4,
             private_checkpoint_interval: Duration::from_millis(5),
-            shared_checkpoint_spacing: Duration::from_micros(400),
+            shared_checkpoint_spacing: Duration::from_micros(1500),
             shared_checkpoint_interval_max: Duration::from_secs(1),
             checkpoint_timeout: Duration::from_secs(1),
             first_hydration_timeout: Duration::from_millis(250),

@@ -36,8 +36,8 @@ pub(crate) struct VersionStore {
     earlier: Vec<Weak<Version>>,
     /// Versions with the number of disconnected devices that may resume from each, oldest first.
     retained: VecDeque<(Arc<Version>, usize)>,
-    /// The change from one base to `latest`, shared by the subscribers that have that base.
-    cached_delta: Option<(Digest, SharedChange)>,
+    /// The changes from the last bases to `latest`, each shared by the subscribers that have that base.
+    cached_deltas: Vec<(Digest, SharedChange)>,
 }
 
 impl VersionStore {
@@ -78,7 +78,7 @@ impl VersionStore {
             self.earlier.retain(|version| version.strong_count() > 0);
             self.earlier.push(Arc::downgrade(&previous));
         }
-        self.cached_delta = None;
+        self.cached_deltas.clear();
         version
     }
 
@@ -126,8 +126,13 @@ impl VersionStore {
 
     /// The change from the version with `base_digest` to the latest one.
     pub fn share_change(&mut self, base_digest: Digest) -> SharedChange {
-        self.cached_delta.take_if(|(digest, _)| *digest != base_digest);
-        self.cached_delta.get_or_insert_with(|| (base_digest, SharedChange::default())).1.clone()
+        const DELTA_COUNT_MAX: usize = 4;
+        let index = self.cached_deltas.iter().position(|(digest, _)| *digest == base_digest);
+        let change = index.map(|index| self.cached_deltas.remove(index).1).unwrap_or_default();
+        self.cached_deltas.truncate(DELTA_COUNT_MAX - 1);
+        self.cached_deltas.reserve_exact(1);
+        self.cached_deltas.insert(0, (base_digest, change.clone()));
+        change
     }
 }
 

@@ -219,7 +219,11 @@ impl EngineSession {
             return (Some(checkpoint), Some(now));
         }
 
-        let paced_at = self.pacer.get_due_time(self.get_change_scope(registry), activity, options);
+        let paced_at = self.pacer.get_due_time(
+            (self.get_change_scope(registry), self.phase),
+            activity,
+            options,
+        );
         if now < paced_at && !self.is_urgent(registry) {
             self.paced_until = paced_at;
             return (None, Some(paced_at));
