@@ -222,7 +222,9 @@ impl Maintainer {
                         let result = view.program.matches_filter(source, &row, &view.parameters);
                         !matches!(result, Ok(false))
                     }),
-                    Delivery::Release { xid } => !self.registry.charge_image(id, xid, ids.len()),
+                    Delivery::Release { xid } => {
+                        !self.registry.charge_image((id, source), xid, ids.len())
+                    }
                     Delivery::Replay(_) => false,
                 };
                 if is_suspended {
@@ -388,6 +390,7 @@ impl Maintainer {
         if std::mem::take(&mut self.has_failed_fetch) {
             self.next_fetch_at = now + FETCH_RETRY_DELAY;
         }
+        self.registry.scheduler.queue_due_slices(now);
         self.get_deadline().filter(|deadline| *deadline <= now)?;
         let request = self.dispatcher.start_batch(&mut self.registry).or_else(|| {
             self.get_snapshot_deadline().filter(|deadline| *deadline <= now)?;
@@ -400,8 +403,11 @@ impl Maintainer {
     /// When the next fetch can start, if there is one and a free slot for it.
     pub fn get_deadline(&self) -> Option<Duration> {
         self.position?;
-        let deadlines =
-            [self.dispatcher.get_deadline(&self.registry), self.get_snapshot_deadline()];
+        let deadlines = [
+            self.dispatcher.get_deadline(&self.registry),
+            self.get_snapshot_deadline(),
+            self.registry.scheduler.deferral_deadline,
+        ];
         Some(deadlines.into_iter().flatten().min()?.max(self.next_fetch_at))
     }
 

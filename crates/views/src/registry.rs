@@ -100,14 +100,17 @@ struct Registered {
     is_announced: bool,
     /// It was ready at its last flush.
     was_ready: bool,
+    /// How many views tested the last change of its anchor's rows. They differ in other parameters.
+    sibling_count: usize,
     work: WorkMeter,
     _copy: ViewCopy,
 }
 
 impl Registered {
+    /// Whether its changes reach many devices, through it or through its siblings.
     fn is_shared(&self) -> bool {
         const PRIVATE_SUBSCRIBER_COUNT_MAX: usize = 4;
-        self.subscribers.len() > PRIVATE_SUBSCRIBER_COUNT_MAX
+        self.subscribers.len().max(self.sibling_count) > PRIVATE_SUBSCRIBER_COUNT_MAX
     }
 }
 
@@ -232,6 +235,9 @@ impl Registry {
         if registered.subscribers.is_empty() {
             self.idle_views.remove(&(registered.expiry, id));
             self.subscribed_bytes += registered.memory_bytes;
+            if registered.view.is_loaded() && !registered.view.can_evaluate() {
+                self.scheduler.queue_view(id, priority);
+            }
         }
         registered.subscribers.push(session);
         registered.subscriber_count_peak =
@@ -320,6 +326,7 @@ impl Registry {
                 is_unflushed: false,
                 is_announced: false,
                 was_ready: false,
+                sibling_count: 0,
                 work: WorkMeter::default(),
             })
         })
@@ -380,10 +387,20 @@ impl Registry {
 
     /// Counts a row image of transaction `xid` that `view_count` views must test. Returns false if
     /// hydrating the view again costs the engine less than following the stream.
-    pub fn charge_image(&mut self, id: ViewId, xid: u32, view_count: usize) -> bool {
-        let Some(Registered { view, subscribers, work, .. }) = self.views.get_mut(id) else {
+    pub fn charge_image(
+        &mut self,
+        (id, source): (ViewId, usize),
+        xid: u32,
+        view_count: usize,
+    ) -> bool {
+        let Some(Registered { view, subscribers, work, sibling_count, .. }) =
+            self.views.get_mut(id)
+        else {
             return true;
         };
+        if source == view.program.anchor {
+            *sibling_count = view_count;
+        }
         match subscribers.is_empty() {
             _ if view.is_set() => true,
             true => work.charge_idle_view(self.now, view_count),
@@ -604,7 +621,11 @@ impl Registry {
             is_anchor,
             row_count: view.fetch_row_count.filter(|_| is_anchor),
         };
-        self.scheduler.push(key, QueuedSlice { view: id, link, lookup_values, requested_at });
+        let slice = QueuedSlice { view: id, link, lookup_values, requested_at };
+        match hydration.is_none() && subscribers.is_empty() {
+            true => self.scheduler.defer(key, slice),
+            false => self.scheduler.push(key, slice),
+        }
     }
 }
 

@@ -23,6 +23,8 @@ const ANCHOR_COUNT_MAX: usize = 128;
 const BACKGROUND_TURN_INTERVAL: u64 = 8;
 /// Admission counts this many consecutive slices of one view. The rest give way to other routes.
 const COUNTED_SLICE_COUNT_MAX: usize = 256;
+/// How long the slices that a change adds to views without subscribers wait for others to share their fetch.
+const DEFERRAL_DELAY: Duration = Duration::from_millis(500);
 
 /// What the slices of one fetch have in common.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +77,9 @@ struct SliceQueue {
 #[derive(Default)]
 pub(crate) struct FetchScheduler {
     queues: BTreeMap<BatchKey, SliceQueue>,
+    /// The slices that no device waits for, and when they are queued.
+    deferred_slices: Vec<(BatchKey, QueuedSlice)>,
+    pub deferral_deadline: Option<Duration>,
     /// By route, the rows per slice of its last fetch.
     rows_per_slice: HashMap<usize, usize>,
     pub fetched_slice_count: u64,
@@ -92,12 +97,32 @@ impl FetchScheduler {
         queue.slices.push_back((slice, is_counted));
     }
 
+    pub fn defer(&mut self, key: BatchKey, slice: QueuedSlice) {
+        self.deferral_deadline.get_or_insert(slice.requested_at + DEFERRAL_DELAY);
+        self.deferred_slices.push((key, slice));
+    }
+
+    pub fn queue_due_slices(&mut self, now: Duration) {
+        if self.deferral_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            let slices = std::mem::take(&mut self.deferred_slices);
+            slices.into_iter().for_each(|(key, slice)| self.push(key, slice));
+        }
+    }
+
+    /// Queues the deferred slices of a view that a device now waits for.
+    pub fn queue_view(&mut self, view: ViewId, priority: Priority) {
+        let slices = Vec::from_iter(self.deferred_slices.extract_if(.., |own| own.1.view == view));
+        slices.into_iter().for_each(|(key, slice)| self.push(BatchKey { priority, ..key }, slice));
+    }
+
     pub fn clear(&mut self) {
         self.queues.clear();
+        self.deferred_slices.clear();
     }
 
     pub fn get_slice_count(&self) -> usize {
-        self.queues.values().map(|queue| queue.slices.len()).sum()
+        self.queues.values().map(|queue| queue.slices.len()).sum::<usize>()
+            + self.deferred_slices.len()
     }
 
     /// The counted slices of `priority` or a higher one.

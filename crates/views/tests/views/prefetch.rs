@@ -110,3 +110,22 @@ fn lists_that_arrive_after_an_empty_checkpoint_do_not_pass_a_device_with_a_backl
     script.run_for(SECOND);
     assert_eq!(script.fetched_regions, [2, 1]);
 }
+
+#[test]
+fn views_without_subscribers_delay_their_fetches_until_a_device_needs_them() {
+    let sql = "-- name: q\n-- spare rows: 0\nSELECT id FROM sites WHERE region_id = :auth_region_id ORDER BY id LIMIT 2;";
+    let mut script = Script::new(EngineOptions::default());
+    script.plan = muster_catalog::fixtures::compile_with_wicklow_schema(sql, "").queries[0].clone();
+    script.sites = (0..300).map(|id| (id, id % 3)).collect();
+    (0..3).for_each(|region| prefetch_region(&mut script, region, false));
+    script.fetched_regions.clear();
+    // Each window loses all its rows, and must be fetched again.
+    script.move_sites(0..150, 9);
+    script.run_for(SECOND / 10);
+    assert_eq!(script.fetched_regions, []);
+    script.connect(1, 1);
+    script.run_for(SECOND / 10);
+    assert_eq!((script.take_checkpoints().len(), &script.fetched_regions[..]), (1, &[1][..]));
+    script.run_for(SECOND);
+    assert_eq!(script.fetched_regions, [1, 0, 2]);
+}

@@ -169,3 +169,28 @@ fn first_checkpoint_after_an_interruption_has_a_time_after_it() {
     script.run_for(SECOND);
     assert!(script.take_checkpoints()[0].1.time_ms > 20_000);
 }
+
+#[test]
+fn a_change_to_many_views_of_one_key_is_paced_like_one_to_a_shared_view() {
+    let sql =
+        "-- name: q\nSELECT id FROM sites WHERE region_id = :auth_region_id AND id > :first_id;";
+    let plan = muster_catalog::fixtures::compile_with_wicklow_schema(sql, "").queries[0].clone();
+    let count_checkpoints = |view_count: u64| {
+        let mut script = Script::new(EngineOptions::default());
+        for session in 0..view_count {
+            let parameters = vec![Value::Int(1), Value::Int(-1 - session as i64)];
+            script.engine.open_session(session, "subject", Default::default(), Vec::new(), None);
+            script.engine.subscribe(session, 0, plan.clone(), parameters, None);
+        }
+        script.run_for(SECOND * 2);
+        script.take_checkpoints();
+        for id in 0..50 {
+            script.move_site(id, 1);
+            script.engine.handle_acknowledgement(0);
+            script.run_for(SECOND / 50);
+        }
+        script.take_checkpoints().iter().filter(|(session, _)| *session == 0).count()
+    };
+    assert_eq!(count_checkpoints(4), 50);
+    assert!((7..=12).contains(&count_checkpoints(5)));
+}
