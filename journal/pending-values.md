@@ -101,5 +101,4 @@ a partner that fails the condition. The first decision proves that with another 
 leaves a root undecided, and never looked at the proof. A restart or any other query causes such a decision. The proof now counts (`removed_row_stays_decided`).
 
 After that fix, 4 of 240 histories of 70 writes still changed a result. In each, a query that was closed at an *older position* opened or closed beside a statement without a key, or an
-uncomputable value. Such a query gives the statement further targets, which are not stored. One of them shrinks to `reopened_list_misses_statement.py`, which is expected to fail:
-`find_newest_copy` tests the condition on the newest position's copy alone, while a write's own images merge the older copies that nothing contradicts.
+uncomputable value. Such a query gives the statement further targets, which are not stored. `restart_changes_targets_in_older_list.py` is the test of the later fix.

@@ -122,7 +122,7 @@ fn views_without_subscribers_delay_their_fetches_until_a_device_needs_them() {
     // Each window loses all its rows, and must be fetched again.
     script.move_sites(0..150, 9);
     script.run_for(SECOND / 10);
-    assert_eq!(script.fetched_regions, []);
+    assert!(script.fetched_regions.is_empty());
     script.connect(1, 1);
     script.run_for(SECOND / 10);
     assert_eq!((script.take_checkpoints().len(), &script.fetched_regions[..]), (1, &[1][..]));
