@@ -25,3 +25,6 @@ objects that the dump creates. The second to which a shutdown checkpoint is roun
 moment later. If every node has lost its record, the fifth cause is one of the restores that nothing has witnessed.
 
 **Tests.** `replay_order_cases.py` has a case for each, which failed before its fix. `restore_histories.py` has a device of 0.3.0 and three restores of one backup.
+
+**With shards.** A node took an epoch that its database lacked for that of another shard, as long as it had never reached one of them. A pending
+write from a lost epoch then skipped the rule. After a declared restore, such an epoch now counts as lost. `shard_fleet_cases.py` has the case.

@@ -5,6 +5,7 @@ import subprocess
 
 from harness import require_promise, run_cases, run_command, wait_until
 from key_move_support import MUTATIONS, QUERIES, open_device, require_failure, start_shards
+from operator_support import create_base_backup, list_rejection_codes, restore_base_backup
 from release_support import LastReleaseDevice
 
 
@@ -42,6 +43,32 @@ def reconnect_touches_one_shard(cluster, _):
     other_shard.database.start()
     new_device.wait_until_settled()
     require_promise(shard.run_sql("SELECT used_count FROM stock WHERE depot_id = 1") == "3", "a write is missing or repeated")
+
+
+def dead_shard_exempts_no_write_from_the_restore_rule(cluster, _):
+    """The write is from an epoch that the backup lacks, which could also be one of the shard that the node has never reached."""
+    shard_set = start_shards(cluster)
+    shard, other_shard = shard_set.shards
+    device = open_device(shard_set, 1, 1)
+    backup_directory = create_base_backup(shard)
+    shard.database.stop()
+    shard.database.start()
+    shard.run_sql("UPDATE stock SET used_count = 5")
+    device.wait_until_settled()
+    device.set_online(False)
+    device.run_mutation("use", id="pending")
+    restore_base_backup(shard, backup_directory)
+    shard.run_sql("UPDATE stock SET used_count = 10; ALTER TABLE marks RENAME TO hidden_marks")
+    device.set_online(True)
+    device.wait_until_blocked()
+    device.set_online(False)
+    shard.nodes[0].stop()
+    other_shard.database.stop("immediate")
+    shard.run_sql("ALTER TABLE hidden_marks RENAME TO marks")
+    shard.nodes[0].start()
+    device.set_online(True)
+    device.wait_until_settled()
+    require_promise(list_rejection_codes(device) == [("use", "superseded")], f"the write has changed a newer row: {device.get_rows('stock')}")
 
 
 def commands_cover_all_shards(cluster, _):
@@ -103,4 +130,4 @@ def devices_are_listed(cluster, _):
     require_promise(list_subjects("--disconnected") == ["user1", "user2"], "a killed node's device is connected, or is missing")
 
 
-run_cases(reconnect_touches_one_shard, commands_cover_all_shards, devices_are_listed)
+run_cases(reconnect_touches_one_shard, dead_shard_exempts_no_write_from_the_restore_rule, commands_cover_all_shards, devices_are_listed)

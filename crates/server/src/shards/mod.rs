@@ -241,9 +241,11 @@ impl Shards {
     }
 
     /// Whether `epoch` may be another shard's, whose history says nothing about a restore of this one.
+    /// After a restore of this one, an epoch that no shard is known to have counts as lost.
     pub fn is_foreign_epoch(&self, epoch: u64) -> bool {
         let has_epoch = |shard: &Shard| shard.state.load().epochs.contains(&epoch.cast_signed());
-        let is_unknown = |shard: &Shard| shard.state.load().database_id.is_none();
+        let is_restored = self.own.state.load().restored_at_us.is_some();
+        let is_unknown = |shard: &Shard| !is_restored && shard.state.load().database_id.is_none();
         !has_epoch(&self.own) && self.others.iter().any(|own| has_epoch(own) || is_unknown(own))
     }
 
