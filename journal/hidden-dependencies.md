@@ -43,8 +43,15 @@ took a `BEFORE` trigger to leave other rows alone. `trigger_dependency_overwrite
 | Fire the trigger on a copy of the table without the column | `to_jsonb(NEW)` hides the read, and it needs DDL per write. |
 | Every argument is a version unless trials with other values have the same outcome | Chosen. No valid value, and any error but a constraint's, is a doubt. |
 
-Trials are observations and no proof: a trigger that keeps the old values of *another* table for a stale version, and changes as many
-rows, passes them. Comparing those rows would put every stock trigger in doubt.
+Trials are observations and no proof. They first compared only the number of rows that triggers change in other tables, because comparing
+the values seemed to put every stock trigger in doubt. An outside check then overwrote a page through a trigger with
+`SET body = CASE WHEN revision = NEW.base_revision THEN NEW.body ELSE body END`. The values are now compared, and a column may differ if it differs
+in every one of three or more trials. That keeps a stock level out of doubt, and not a flag such as `is_low` that a trial happens to flip.
+
+No index leads to those rows, so each trial scans for them from the table's end. That scan first stopped after 1,023 pages, then after 0.5 s, with which
+a pause of the backend rejected a valid write (2 of 3 tries). It now stops after 16,384 pages. That is a size again, but it decides only between a
+proof and the safe outcome, and gives the same verdict on a slow machine. Without a bound, such a write would wait for ever on a large table.
+Not tried: running the restore rule first, and the trials only if it rejects.
 
 Any `VOLATILE` trigger now counts as writing any row. By itself that rejected the third of the edits A, B (a conflict), A, because the
 device's first edit counted as unseen. So an update by key records its version if it has replaced a seen one and a later write has

@@ -4,12 +4,12 @@
 
 -- The rows of `table_id` that this transaction has written, or with `is_removed` updated or deleted since the caller's snapshot,
 -- of which there are at most `row_count`. No index leads to them, so this searches from the table's end, where new rows mostly are.
--- NULL after a timeout, or if it may not read them.
+-- NULL if they are not among its last 16,384 pages, or if it may not read them.
 CREATE OR REPLACE FUNCTION muster.find_changed_rows(table_id regclass, row_count bigint, is_removed boolean) RETURNS jsonb
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET jit = off AS $$
 DECLARE
-    deadline CONSTANT timestamptz := clock_timestamp() + interval '500 ms';
     end_page bigint := pg_relation_size(table_id) / current_setting('block_size')::integer;
+    first_page CONSTANT bigint := greatest(end_page - 16384, 0);
     page_count integer := 1;
     changed_rows jsonb := '[]';
     found_rows jsonb;
@@ -22,13 +22,13 @@ BEGIN
                                   THEN NOT muster.has_row_now(tableoid, format(''ctid = %L'', ctid)) END'
             -- A visible row whose transaction is still running is this transaction's.
             ELSE 'CASE WHEN age(xmin) BETWEEN -1000000 AND 0 THEN pg_xact_status(($3 - age(xmin))::text::xid8) = ''in progress'' END' END)
-        INTO found_rows USING format('(%s,0)', greatest(end_page - page_count, 0))::tid, format('(%s,0)', end_page)::tid,
+        INTO found_rows USING format('(%s,0)', greatest(end_page - page_count, first_page))::tid, format('(%s,0)', end_page)::tid,
             pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid);
         SELECT changed_rows || found_rows, end_page - page_count, least(8 * page_count, 1024) INTO changed_rows, end_page, page_count;
-        IF end_page <= 0 OR jsonb_array_length(changed_rows) >= row_count THEN
+        IF jsonb_array_length(changed_rows) >= row_count THEN
             RETURN changed_rows;
-        ELSIF page_count = 1024 AND clock_timestamp() > deadline THEN
-            RETURN NULL;
+        ELSIF end_page <= first_page THEN
+            RETURN CASE WHEN first_page = 0 THEN changed_rows END;
         END IF;
     END LOOP;
 EXCEPTION WHEN insufficient_privilege THEN

@@ -46,15 +46,17 @@ BEGIN
         SELECT coalesce(string_agg(format('(SELECT %I::text FROM %s LIMIT 100)', key, (own ->> 'table')::regclass), ' UNION ALL '), 'SELECT NULL')
         FROM jsonb_array_elements(statements) AS s (own), jsonb_each(own -> 'inserted_arguments') WHERE value = to_jsonb(number)))
     INTO nearby_values USING argument;
-    nearby_values := ARRAY(SELECT unnest(nearby_values) UNION SELECT (argument::numeric + step)::text FROM unnest('{-1, 1}'::integer[]) AS step);
+    nearby_values := ARRAY(SELECT unnest(nearby_values) UNION SELECT (argument::numeric + step)::text FROM unnest('{-1, 1, 2}'::integer[]) AS step);
 EXCEPTION WHEN insufficient_privilege OR data_exception THEN
     nearby_values := coalesce(nearby_values, '{}');
 END $$;
 
--- Runs the mutation and rolls it back. Without an error, `written_values` has the result of muster.read_direct_effect, and `counts`
--- the number of changed rows by table. `is_invalid` says that `type_name` or a constraint of a target has refused argument `number`.
+-- Runs the mutation and rolls it back. Without an error, `written_values` has the result of muster.add_indirect_effect, `counts`
+-- the number of changed rows by table, and `updated_ids` the tables with updated rows. `is_invalid` says that `type_name` or a
+-- constraint of a target has refused argument `number`.
 CREATE OR REPLACE FUNCTION muster.run_guard_trial(
-    mutation_id bigint, arguments text[], number integer, type_name text, OUT written_values jsonb, OUT counts jsonb, OUT is_invalid boolean)
+    mutation_id bigint, arguments text[], number integer, type_name text,
+    OUT written_values jsonb, OUT counts jsonb, OUT updated_ids oid[], OUT is_invalid boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
@@ -68,7 +70,12 @@ BEGIN
     EXECUTE format('SELECT %L::%s', arguments[number], type_name);
     is_invalid := false;
     written_values := muster.read_direct_effect(mutation_id, arguments);
-    counts := (SELECT coalesce(jsonb_object_agg(id, written + deleted), '{}') FROM muster.list_new_changes(old_counts, table_ids));
+    SELECT coalesce(jsonb_object_agg(id, written + deleted), '{}'), array_agg(id) FILTER (WHERE written > inserted) INTO counts, updated_ids
+    FROM muster.list_new_changes(old_counts, table_ids);
+    written_values := muster.add_indirect_effect(written_values, statements, old_counts);
+    IF written_values ? 'is_unknown' THEN
+        written_values := NULL;
+    END IF;
     RAISE USING ERRCODE = 'MU100';
 EXCEPTION
 WHEN SQLSTATE 'MU100' THEN
@@ -83,8 +90,19 @@ WHEN OTHERS OR assert_failure THEN
         WHERE relname = failed_table::name AND coalesce(pg_partition_root(oid), oid) = to_regclass(own ->> 'table')));
 END $$;
 
+-- Whether a comparison may account for a column that triggers have written in `outcomes`, the trials of different arguments. It has
+-- two results, whereas a column that records or adds the argument differs in every trial. Two trials cannot tell those apart, and
+-- suffice only for a table outside `updated_ids`, in which nothing is overwritten.
+CREATE OR REPLACE FUNCTION muster.may_show_comparison(outcomes jsonb[], updated_ids oid[]) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN EXISTS (
+    SELECT FROM (SELECT DISTINCT jsonb_object_keys(own) FROM unnest(outcomes) AS own) AS names (name), unnest(outcomes) AS outcome
+    WHERE starts_with(name, 'table ') GROUP BY name
+    HAVING count(DISTINCT coalesce(outcome -> name, 'null')) BETWEEN 2 AND CASE
+        WHEN count(*) = 2 AND split_part(name, ' ', 2) = ANY (updated_ids::text[]) THEN 2 ELSE count(*) - 1 END);
+
 -- Whether argument `number` decides nothing but its own columns. With each valid substitute the mutation must succeed, change
--- as many rows, give its other assignments the same values, and store the argument. Without a valid one, nothing is shown.
+-- as many rows, give its other assignments the same values, and store the argument, and its triggers must show no comparison.
+-- Without a valid substitute, nothing is shown.
 CREATE OR REPLACE FUNCTION muster.is_only_stored(mutation_id bigint, arguments text[], number integer) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
@@ -108,7 +126,7 @@ BEGIN
     FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index), jsonb_each(own -> 'assigned_parameters'),
          concat_ws(' ', 'statement', index, key) AS name;
     original := muster.run_guard_trial(mutation_id, arguments, number, type_name);
-    IF original.written_values IS NULL OR NOT current_setting('track_counts')::boolean THEN
+    IF original.written_values IS NULL THEN
         RETURN false;
     END IF;
     outcomes := ARRAY[original.written_values];
@@ -125,10 +143,13 @@ BEGIN
             END IF;
             outcomes := outcomes || attempt.written_values;
         END LOOP;
-        EXIT WHEN cardinality(outcomes) > 1 OR round = 2;
-        substitutes := muster.list_nearby_values(statements, number, arguments[number]);
+        IF cardinality(outcomes) > 1 AND NOT muster.may_show_comparison(outcomes, original.updated_ids) THEN
+            RETURN true;
+        END IF;
+        EXIT WHEN cardinality(outcomes) > 2 OR round = 2;
+        substitutes := ARRAY(SELECT unnest(muster.list_nearby_values(statements, number, arguments[number])) EXCEPT SELECT unnest(substitutes));
     END LOOP;
-    RETURN cardinality(outcomes) > 1;
+    RETURN false;
 END $$;
 
 -- Whether one of the arguments with `numbers` may be a version that a trigger compares.
