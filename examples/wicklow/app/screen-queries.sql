@@ -29,12 +29,20 @@ WHERE job_id IN (SELECT id FROM jobs
 ORDER BY created_at DESC, id;
 
 -- name: my_job_part_usage
-SELECT id, job_id, part_id, quantity, unit_price, used_at
+SELECT id, job_id, part_id, technician_id, quantity, unit_price, used_at
 FROM part_usage
 WHERE job_id IN (SELECT id FROM jobs
                  WHERE technician_id = :auth_technician_id
                    AND (status IN ('assigned', 'in_progress', 'on_hold') OR status = 'closed'))
 ORDER BY used_at, id;
+
+-- name: my_job_images
+SELECT id, job_id, author_id, taken_at, signer_name, hash
+FROM job_images
+WHERE job_id IN (SELECT id FROM jobs
+                 WHERE technician_id = :auth_technician_id
+                   AND (status IN ('assigned', 'in_progress', 'on_hold') OR status = 'closed'))
+ORDER BY taken_at DESC, id;
 
 -- name: all_region_assets
 -- An open job can refer to a retired asset.

@@ -14,7 +14,8 @@ import { ErrorBoundary } from './components/ErrorBoundary.tsx';
 import { Brand } from './components/labels.tsx';
 import { SyncPanel } from './components/SyncPanel.tsx';
 import { AppContext, type AppServices, type Toast } from './context.ts';
-import { formatCount } from './format.ts';
+import { describeError } from './errors.ts';
+import { formatCount, formatUnsentWork } from './format.ts';
 import { queries } from './generated.ts';
 import { countDrafts } from './job/drafts.ts';
 import { useRejectedWork } from './rejections.ts';
@@ -56,11 +57,10 @@ export function App({ session, localState }: Omit<AppServices, 'showToast'>) {
   const context = useMemo(() => ({ session, localState, showToast }), [session, localState]);
   const client = useClient();
   const confirmSignOut = () => {
-    const { pendingWriteCount } = client.getStatus();
+    const unsentWork = formatUnsentWork(client.getStatus());
     const draftCount = countDrafts(localState);
     const warnings = [
-      pendingWriteCount > 0 &&
-        `${formatCount(pendingWriteCount, 'change')} will not be sent until you sign in on this tablet again.`,
+      unsentWork && `${unsentWork} will not be sent until you sign in on this tablet again.`,
       draftCount > 0 &&
         `${formatCount(draftCount, 'unsaved draft')} will stay on this tablet for your next sign-in.`,
     ].filter(Boolean);
@@ -99,7 +99,7 @@ export function App({ session, localState }: Omit<AppServices, 'showToast'>) {
       </div>
       {toast && (
         <div className="toast" role={toast.undo ? 'status' : 'alert'}>
-          {toast.message}
+          {describeError(toast)}
           {toast.undo && (
             <button
               onClick={() => {

@@ -1,3 +1,5 @@
+import type { SyncStatus } from '@muster/web';
+
 const DATE_TIME = new Intl.DateTimeFormat('en-IE', {
   weekday: 'short',
   day: 'numeric',
@@ -39,10 +41,20 @@ export function formatJobNumber(number: bigint | string | undefined): string {
   return number === undefined ? 'New' : `#${number}`;
 }
 
-/** Whether `text` contains every word of `search`, in any order and letter case. */
+function removeCaseAndAccents(text: string): string {
+  return text
+    .normalize('NFD')
+    .replace(/\p{Mark}/gu, '')
+    .toLowerCase();
+}
+
+/** Whether `text` contains every word of `search`, in any order, ignoring letter case and accents. */
 export function matchesSearch(text: string, search: string): boolean {
-  const words = search.toLowerCase().split(/\s+/);
-  return words.every((word) => text.toLowerCase().includes(word));
+  const [plainText, words] = [
+    removeCaseAndAccents(text),
+    removeCaseAndAccents(search).split(/\s+/),
+  ];
+  return words.every((word) => plainText.includes(word));
 }
 
 const UNIT_SYMBOLS: Record<string, string> = { metre: 'm', litre: 'L', kilogram: 'kg' };
@@ -57,4 +69,14 @@ export function formatUnitPrice(price: string, unit = 'unit'): string {
 
 export function formatCount(count: number, noun: string): string {
   return `${count.toLocaleString('en-IE')} ${noun}${count === 1 ? '' : 's'}`;
+}
+
+/** Empty if nothing is unsent. */
+export function formatUnsentWork({ pendingWriteCount, pendingUploadCount }: SyncStatus): string {
+  return [
+    pendingWriteCount > 0 && formatCount(pendingWriteCount, 'change'),
+    pendingUploadCount > 0 && formatCount(pendingUploadCount, 'picture'),
+  ]
+    .filter(Boolean)
+    .join(' and ');
 }

@@ -13,6 +13,8 @@ export interface RejectedWrite {
   label: string;
   /** What the technician typed; it can be empty. */
   text: string;
+  /** The photo or signature, which the tablet keeps until the rejection is acknowledged. */
+  hash: string | undefined;
   isCustomerVisible: boolean;
   explanation: string;
 }
@@ -38,7 +40,7 @@ const ENTERED_ARGUMENTS = {
 };
 
 /** These need only a job in the technician's region. */
-const REGION_MUTATIONS = ['create_note', 'create_follow_up_job'];
+const REGION_MUTATIONS = ['create_note', 'create_follow_up_job', 'add_job_image'];
 
 function explainRejection({ code, mutation, reason }: Rejection): string {
   if (code === 'no_row' && mutation === 'log_part') {
@@ -51,6 +53,9 @@ function explainRejection({ code, mutation, reason }: Rejection): string {
   }
   if (code === 'no_row' && /^(edit|delete)_note$/.test(mutation)) {
     return 'The note was changed or deleted before your work arrived.';
+  }
+  if (code === 'no_row' && /^(delete_job_image|remove_part_usage)$/.test(mutation)) {
+    return 'The entry was changed or deleted before your work arrived.';
   }
   if (code === 'no_row') return 'The job was reassigned or changed before your work arrived.';
   if (code === 'dependency_rejected') return 'A change depended on an earlier, rejected one.';
@@ -90,6 +95,7 @@ export function useRejectedWork(): RejectedWork[] {
       mutationId,
       label: target.itemLabel ?? formatLabel(mutation),
       text: lines.join('\n'),
+      hash: values.hash ?? undefined,
       isCustomerVisible: Boolean(values.is_customer_visible),
       explanation: explainRejection(rejection),
     });

@@ -122,6 +122,9 @@ function keepQueriesSynced(client: Client, session: Session): void {
   ]) {
     client.subscribe<object, object>(query, {}, ignoreResult);
   }
+  client.subscribe(queries.myJobImages, {}, ({ rows }) => {
+    client.prefetchAttachments(rows.flatMap((row) => row.hash ?? [])).catch(console.error);
+  });
   // The long results load after the first screen has been drawn.
   setTimeout(() => {
     client.subscribe(queries.depotStockByPartName, {}, ignoreResult);

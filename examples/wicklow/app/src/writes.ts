@@ -2,6 +2,7 @@ import type { ArgumentsOf, Client, MusterError, Mutation } from '@muster/web';
 import { useClient } from '@muster/web/react';
 
 import { useApp } from './context.ts';
+import { describeError } from './errors.ts';
 import type { mutations } from './generated.ts';
 import type { LocalState } from './local-state.ts';
 
@@ -48,7 +49,8 @@ export function useWrite(target: WriteTarget): Write {
       const message =
         error.code === 'write_outcome_unknown'
           ? 'This may have been saved. Reload the app, and check before you enter it again.'
-          : `Not saved: ${error.message}`;
+          : `Not saved: ${describeError(error)}`;
+      console.error(error);
       showToast({ message });
     });
     if (!saved) return false;

@@ -52,7 +52,7 @@ export async function signIn(tablet: Tablet, office: Office, technicianId: numbe
   await waitUntilSynced(page, office, technicianId);
   await page.locator('[data-job]').first().click();
   const panels = page.getByRole('tabpanel', { includeHidden: true });
-  await expect(panels.filter({ hasNotText: 'Waiting for data' })).toHaveCount(3);
+  await expect(panels.filter({ hasNotText: 'Waiting for data' })).toHaveCount(4);
   return page;
 }
 

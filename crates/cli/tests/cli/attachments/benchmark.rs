@@ -18,13 +18,15 @@ fn time_writes(device: &mut DeviceProcess, next_id: &mut u64, label: &str, durat
         while device.get_status()["pending_write_count"] != 0 {
             std::thread::sleep(Duration::from_millis(2));
         }
-        times.push(start.elapsed());
+        times.push(start.elapsed().as_millis());
         *next_id += 1;
         std::thread::sleep(WRITE_INTERVAL);
     }
+    // After a reconnection, the first write also waits for the handshake and the earlier writes.
+    let first_ms = times.remove(0);
     times.sort();
-    let (count, maximum) = (times.len(), times[times.len() - 1]);
-    println!("{label}: {count} writes, median {:.0?}, maximum {maximum:.0?}", times[count / 2]);
+    let (count, median_ms, maximum_ms) = (times.len(), times[times.len() / 2], times[times.len() - 1]);
+    println!("{label}: first {first_ms} ms; {count} more: median {median_ms} ms, maximum {maximum_ms} ms");
 }
 
 /// `MUSTER_BENCHMARK_S` is the time with uploads. All photos take about 1,250 s.

@@ -1,7 +1,7 @@
 import { useClient, useQuery, useSyncStatus } from '@muster/web/react';
 
 import { useApp } from '../context.ts';
-import { formatCount, formatLabel } from '../format.ts';
+import { formatCount, formatLabel, formatUnsentWork } from '../format.ts';
 import { queries } from '../generated.ts';
 import { setOfflineSwitch } from '../session.ts';
 
@@ -34,25 +34,15 @@ function UnfinishedDownloads() {
 export function SyncPanel() {
   const client = useClient();
   const { showToast } = useApp();
-  const {
-    connection,
-    pendingWriteCount,
-    downloads,
-    lastError,
-    isDurable,
-    lostWriteCount,
-    blockedWrite,
-  } = useSyncStatus();
+  const status = useSyncStatus();
+  const unsentWork = formatUnsentWork(status);
+  const { connection, downloads, lastError, isDurable, lostWriteCount, blockedWrite } = status;
   return (
     <section className="sync" aria-label="Sync">
       <strong className={`connection ${connection}`} title={lastError ?? undefined}>
         {CONNECTION_LABELS[connection]}
       </strong>
-      <small>
-        {pendingWriteCount > 0
-          ? `${formatCount(pendingWriteCount, 'change')} to send`
-          : 'All work sent'}
-      </small>
+      <small>{unsentWork ? `${unsentWork} to send` : 'All work sent'}</small>
       {blockedWrite && (
         <small className="warning" role="alert" title={blockedWrite.reason}>
           The server cannot save one change yet, and later changes wait for it.{' '}

@@ -1,7 +1,7 @@
 import type { RowOf } from '@muster/web';
 import { useQuery } from '@muster/web/react';
 import { Check } from 'lucide-react';
-import type { ReactNode } from 'react';
+import { type ReactNode, useState } from 'react';
 
 import { DecimalInput, DiscardButton, Form } from '../components/forms.tsx';
 import { ListEnd, PendingMark } from '../components/labels.tsx';
@@ -45,15 +45,32 @@ function Step(props: { job: Job; id: string; label: string; task: Task | undefin
   const [draft, setDraft] = useJobDraft<string>(job, `reading/${id}`, label);
   const reading = parseDecimal(draft ?? '', READING_DIGIT_COUNT_MAX).value ?? null;
   const canComplete = job.status === 'in_progress' && task !== undefined && !task.completed_at;
+  const canCorrect = job.status === 'in_progress' && Boolean(task?.completed_at);
+  const [isCorrectionOpen, setIsCorrectionOpen] = useState(false);
+  const isCorrecting = canCorrect && isCorrectionOpen;
   const isSaved = Boolean(task?.reading && reading) && Number(task?.reading) === Number(reading);
-  const hasUnsavedDraft = !canComplete && draft !== undefined && !isSaved;
+  const hasUnsavedDraft = !canComplete && !isCorrecting && draft !== undefined && !isSaved;
   const hasText = Boolean(draft?.trim());
   const completeTask = async (): Promise<boolean> =>
     canComplete &&
     write(mutations.completeTask, { task_id: id, reading, occurred_at: new Date() }, label);
+  const correctReading = () => write(mutations.correctReading, { task_id: id, reading }, label);
+  const openCorrection = () => {
+    setDraft(draft ?? formatQuantity(task?.reading));
+    setIsCorrectionOpen(true);
+  };
+  const closeDraft = () => {
+    setDraft();
+    setIsCorrectionOpen(false);
+  };
   return (
-    <Form className="entry task" onSave={completeTask} onSaved={setDraft}>
+    <Form
+      className="entry task"
+      onSave={isCorrecting ? correctReading : completeTask}
+      onSaved={closeDraft}
+    >
       <button
+        type={isCorrecting ? 'button' : 'submit'}
         role="checkbox"
         aria-label={label}
         aria-checked={Boolean(task?.completed_at)}
@@ -67,13 +84,26 @@ function Step(props: { job: Job; id: string; label: string; task: Task | undefin
       </span>
       {task && <PendingMark row={task} />}
       {task?.reading && <small>Reading {formatQuantity(task.reading)}</small>}
-      {(canComplete || hasUnsavedDraft) && (
+      {canCorrect && !isCorrecting && (
+        <button type="button" className="link" onClick={openCorrection}>
+          Correct
+        </button>
+      )}
+      {(canComplete || isCorrecting || hasUnsavedDraft) && (
         <DecimalInput
           label="Reading"
           value={draft ?? ''}
           integerDigitCountMax={READING_DIGIT_COUNT_MAX}
           onChange={setDraft}
         />
+      )}
+      {isCorrecting && (
+        <>
+          <button>Save reading</button>
+          <button type="button" onClick={closeDraft}>
+            Cancel
+          </button>
+        </>
       )}
       {hasUnsavedDraft && (
         <div className="actions">

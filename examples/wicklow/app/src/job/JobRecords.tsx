@@ -6,10 +6,11 @@ import { Checklist } from './Checklist.tsx';
 import type { Job } from './job.ts';
 import { Notes } from './Notes.tsx';
 import { Parts } from './Parts.tsx';
+import { Photos } from './Photos.tsx';
 
-const TABS = { Checklist, Notes, Parts };
+const TABS = { Checklist, Notes, Parts, Photos };
 
-/** A job's checklist, notes and parts. */
+/** A job's checklist, notes, parts and photos. */
 export function JobRecords({ job }: { job: Job }): ReactNode {
   const [tab, setTab] = useState('Checklist');
   const tasks = useQuery(queries.myJobTasks).rows.filter((task) => task.job_id === job.id);

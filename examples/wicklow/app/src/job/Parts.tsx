@@ -4,10 +4,13 @@ import { useMemo, useState } from 'react';
 
 import { DecimalInput, Form, SearchBox } from '../components/forms.tsx';
 import { ListEnd, PendingMark } from '../components/labels.tsx';
+import { useApp } from '../context.ts';
 import { computeTotal, parseDecimal } from '../decimals.ts';
 import { formatAmount, formatUnitPrice, matchesSearch } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
 import { type Job, useJobWrite } from './job.ts';
+
+type Usage = RowOf<typeof queries.myRecentPartUsage> & { technician_id?: bigint | undefined };
 
 const MATCH_COUNT_MAX = 5;
 const QUANTITY_DIGIT_COUNT_MAX = 7;
@@ -25,7 +28,18 @@ export function Parts({ job }: { job: Job }) {
   const isRemoved = job.status === 'removed';
   const result = useQuery(isRemoved ? queries.myRecentPartUsage : queries.myJobPartUsage);
   const { result: stock, parts } = useDepotStock();
+  const { session, showToast } = useApp();
+  const write = useJobWrite(job);
   const [text, setText] = useState('');
+  const removeUsage = async (usage: Usage): Promise<void> => {
+    const values = { usage_id: usage.id!, part_id: usage.part_id!, quantity: usage.quantity! };
+    const name = parts.get(values.part_id)?.name ?? `Part ${values.part_id}`;
+    const undo = () =>
+      write(mutations.logPart, { ...values, job_id: job.id!, occurred_at: usage.used_at! }, name);
+    const isSaved = await write(mutations.removePartUsage, values, `Removal: ${name}`);
+    if (isSaved) showToast({ message: 'Part returned to stock', undo });
+  };
+  const isOwn = (usage: Usage) => isRemoved || usage.technician_id === BigInt(session.technicianId);
   const usages = result.rows.filter((usage) => usage.job_id === job.id);
   const isSearching = text.trim() !== '';
   const matches = stock.rows.filter(
@@ -63,6 +77,11 @@ export function Parts({ job }: { job: Job }) {
                 {formatUnitPrice(usage.unit_price, parts.get(usage.part_id)?.unit)}
               </small>
             </span>
+          )}
+          {isOwn(usage) && (
+            <button className="link" onClick={() => void removeUsage(usage)}>
+              Remove
+            </button>
           )}
         </article>
       ))}

@@ -3,6 +3,7 @@ import type { ReactNode } from 'react';
 
 import { type Fields, Form, TEXT_LENGTH_MAX, VisibilityCheckbox } from '../components/forms.tsx';
 import { Badge } from '../components/labels.tsx';
+import { StoredImage } from '../components/StoredImage.tsx';
 import { useApp } from '../context.ts';
 import { mutations } from '../generated.ts';
 import {
@@ -37,7 +38,9 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
   const mutationIds = writes.map(({ mutationId }) => mutationId);
   const hideCard = (): Promise<void> => replaceDismissal(client, localState, mutationIds);
   const undo = (): Promise<void> => undoDismissal(localState, mutationIds).catch(showToast);
-  const canSaveNote = acceptsNote && summary.length <= TEXT_LENGTH_MAX;
+  // A note holds no picture, and saving one acknowledges every rejection of the card.
+  const hasImage = writes.some(({ hash }) => hash);
+  const canSaveNote = acceptsNote && !hasImage && summary.length <= TEXT_LENGTH_MAX;
   const saveNote = async ({ isVisible }: Fields): Promise<boolean> => {
     const isSaved = await write(
       mutations.createNote,
@@ -56,12 +59,13 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
         </p>
       </div>
       <ul>
-        {writes.map(({ mutationId, label, text, isCustomerVisible }) => (
+        {writes.map(({ mutationId, label, text, hash, isCustomerVisible }) => (
           <li key={mutationId}>
             <span>
               {label} {isCustomerVisible && <Badge value="customer_can_see" />}
             </span>
             {text && <blockquote className="text">{text}</blockquote>}
+            {hash && <StoredImage hash={hash} label={label} />}
           </li>
         ))}
       </ul>
