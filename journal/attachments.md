@@ -41,8 +41,8 @@ cleared in all of them before an upload could count as confirmed.
 
 ## On the device
 
-Files are rows of a third SQLite database. A browser's worker has a fixed set of files, and whatever encrypts the other two
-databases will cover this one. The upload follows the write's acceptance, so a discarded photo never leaves the device, and the
+Files are rows of a third SQLite database. A browser's worker has a fixed set of files, and [what encrypts](store-encryption.md) the other two
+databases covers this one. The upload follows the write's acceptance, so a discarded photo never leaves the device, and the
 server's row always precedes its file.
 
 ## Wrong guesses
@@ -55,6 +55,17 @@ server's row always precedes its file.
 
 A file of 200 MB went from a device to the database and back with a peak resident size of 55 MB in the device and 61 MB in the
 node (one run of the test, dev profile).
+
+`attachments::benchmark` in the `cli` suite queues 50 photos of 3 MB behind a proxy with 1 Mbit/s and a round trip of 80 ms, and
+makes a write every 0.7 s. These runs had the dev profile, on a machine whose load was two to three times its cores.
+
+| Run | Write without uploads: median, maximum | With uploads | Share of the link |
+|---|---|---|---|
+| All photos, 1,241 s, 1,217 writes | 314 ms, 696 ms | 307 ms, about 2 s | 96.7% |
+| 200 s, 197 writes | 226 ms, 1,725 ms | 306 ms, 723 ms | 98.5% |
+| Three of 100 s at once | 340 to 388 ms, 755 ms | 315 to 325 ms, about 3 s | 90.8 to 92.4% |
+
+The maxima above 1 s were not traced. One occurred without uploads, so they may be stalls of the machine.
 
 ## Not done
 

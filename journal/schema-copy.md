@@ -14,7 +14,7 @@ The queue's tables had copies, but SQLite reads none of them without the file's 
 | A copy of the schema in one page of the same file | Chosen. It moves with the file, has no user data, and commits with each change of the schema except `VACUUM`. |
 
 The repair finds that page by its shape: one cell, with rowid -1, at a fixed offset, and with a checksum. It then writes a new first page through SQLite's VFS,
-which is the crate's only unsafe code, inserts the schema's rows, rebuilds damaged tables and vacuums. A crash after the first step leaves an empty schema in a
+which needs unsafe code, inserts the schema's rows, rebuilds damaged tables and vacuums. A crash after the first step leaves an empty schema in a
 file of several pages, which counts as damage and not as a new store.
 
 ## Results

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures_util::stream::{BoxStream, Peekable, poll_fn};
 use futures_util::{FutureExt, StreamExt};
+use muster_device::encryption::unlock_store;
 use muster_device::{Action, Config, ConnectionId, Device, Expiration, Output, Request, Time};
 use muster_transport::Ticket;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -45,7 +46,8 @@ pub struct Driver {
     events: Peekable<BoxStream<'static, (ConnectionId, TransportEvent)>>,
     network_changes: BoxStream<'static, ()>,
     ticket: Option<Ticket>,
-    ticket_path: PathBuf,
+    /// An encrypted store has none, because the ticket's secret decrypts early data.
+    ticket_path: Option<PathBuf>,
 }
 
 /// One call of the device, on a blocking thread.
@@ -91,8 +93,16 @@ impl Driver {
         let clock = Clock { start: Instant::now(), offset_ms: faults.get_clock_offset_ms() };
         let seed = rand::random();
         let config = Config { store_path, urls, token, catalog, is_online, seed, storage, faults };
-        let opening = move || Device::open(config, clock.get_time()).map(Box::new);
+        let (key, previous_key) = (options.encryption_key, options.previous_encryption_key);
+        let is_encrypted = key.is_some();
+        let opening = move || {
+            let _unlocked = unlock_store(&config.store_path, key.as_ref(), previous_key.as_ref())?;
+            Device::open(config, clock.get_time()).map(Box::new)
+        };
         let device = join_task(&mut spawn_blocking(opening)).await?;
+        if is_encrypted {
+            save_ticket(ticket_path.clone(), None).await;
+        }
         let mut driver = Self {
             device_id: device.get_device_id(),
             device: Some(device),
@@ -106,7 +116,7 @@ impl Driver {
             events: poll_fn(move |context| events.poll_recv(context)).boxed().peekable(),
             network_changes,
             ticket: load_ticket(&ticket_path).await,
-            ticket_path,
+            ticket_path: (!is_encrypted).then_some(ticket_path),
         };
         driver.run_device(|_, _| {}).await;
         Ok(driver)
@@ -160,7 +170,9 @@ impl Driver {
     async fn handle_event(&mut self, id: ConnectionId, event: TransportEvent) {
         match event {
             TransportEvent::Ticket(ticket) => {
-                save_ticket(self.ticket_path.clone(), ticket.as_ref()).await;
+                if let Some(path) = self.ticket_path.clone() {
+                    save_ticket(path, ticket.as_ref()).await;
+                }
                 self.ticket = ticket;
             }
             _ if !self.connections.contains_key(&id) => {}

@@ -21,12 +21,13 @@ pub use driver::{Driver, Input};
 pub use events::Events;
 #[cfg(feature = "simulator")]
 pub use muster_device::LightSets;
+pub use muster_device::encryption::EncryptionKey;
 pub use muster_device::{
     ATTACHMENT_SIZE_MAX, AppliedCheckpoint, AttachmentHash, AttachmentState, AttachmentStatus,
     BlockedWrite, ConnectionStatus, Diff, DownloadProgress, Error, Event, Faults, JsonObject,
     LargeSet, MutationId, PendingWrite, QueryId, QueryResult, QueryStatus, RejectionReport,
     ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, check_attachment_size,
-    delete_store,
+    delete_encrypted_store, delete_store,
 };
 pub use muster_plan::{Catalog, Value, create_raw_json, format_json, get_raw_json, parse_json};
 pub use muster_protocol::{DeviceId, Position, StreamId};

@@ -41,6 +41,10 @@ pub struct Options {
     pub transport: Transport,
     /// If false, nothing is dialled until `set_online(true)`.
     pub is_online: bool,
+    /// Encrypts the store. A store without a key is encrypted when it opens.
+    pub encryption_key: Option<crate::EncryptionKey>,
+    /// If the store has this key, it is encrypted again with `encryption_key` when it opens.
+    pub previous_encryption_key: Option<crate::EncryptionKey>,
     pub storage: StorageLimits,
     pub faults: Faults,
 }
@@ -56,6 +60,8 @@ impl Options {
             connector: Arc::new(TcpConnector),
             transport: Transport::default(),
             is_online: true,
+            encryption_key: None,
+            previous_encryption_key: None,
             storage: StorageLimits::default(),
             faults: Faults::default(),
         }

@@ -16,6 +16,11 @@ pub enum Error {
     StoreCorrupt(String),
     #[error("the store has format version {actual}, but this build reads at most {supported}")]
     StoreVersion { actual: usize, supported: usize },
+    #[error(
+        "the store is encrypted with another key, or an interrupted change of its key needs the previous \
+         key too; nothing was changed"
+    )]
+    WrongEncryptionKey,
     #[error("the store failed: {0}")]
     Store(String),
     #[error(
@@ -82,6 +87,7 @@ impl Error {
             Self::StoreFull => "store_full",
             Self::StoreCorrupt(_) => "store_corrupt",
             Self::StoreVersion { .. } => "store_version",
+            Self::WrongEncryptionKey => "wrong_encryption_key",
             Self::Store(_) => "store_failed",
             Self::WriteOutcomeUnknown => "write_outcome_unknown",
             Self::SubjectMismatch { .. } => "subject_mismatch",

@@ -42,4 +42,4 @@ pub use muster_protocol::{
 pub use request::*;
 #[cfg(feature = "simulator")]
 pub use sets::LightSets;
-pub use store::{delete_store, get_ticket_path};
+pub use store::{delete_encrypted_store, delete_store, encryption, get_ticket_path};

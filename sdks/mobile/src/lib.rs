@@ -35,6 +35,7 @@ pub struct CoreClient {
 }
 
 #[uniffi::export]
+#[allow(clippy::too_many_arguments, reason = "they are the named arguments of `Client.open`")]
 pub async fn open_client(
     store_path: String,
     urls: Vec<String>,
@@ -42,9 +43,13 @@ pub async fn open_client(
     catalog_json: Option<String>,
     is_online: bool,
     attachment_cache_size: Option<u64>,
+    encryption_key: Option<Vec<u8>>,
+    previous_encryption_key: Option<Vec<u8>>,
 ) -> Result<Arc<CoreClient>, CoreError> {
     let mut options = Options::new(store_path, urls, token);
     options.is_online = is_online;
+    options.encryption_key = convert_key(encryption_key)?;
+    options.previous_encryption_key = convert_key(previous_encryption_key)?;
     attachment_cache_size.inspect(|&size| options.storage.attachment_cache_size = size);
     let catalog = catalog_json.map(|json| Catalog::from_json(json.as_bytes())).transpose();
     options.catalog = catalog.map_err(|error| Error::InvalidOption(format!("catalog: {error}")))?;
@@ -58,8 +63,17 @@ pub async fn open_client(
 }
 
 #[uniffi::export]
-pub fn delete_store(store_path: String, discards_writes: bool) -> Result<(), CoreError> {
-    Ok(muster_client::delete_store(store_path.as_ref(), discards_writes)?)
+pub fn delete_store(
+    store_path: String,
+    discards_writes: bool,
+    encryption_key: Option<Vec<u8>>,
+) -> Result<(), CoreError> {
+    let key = convert_key(encryption_key)?;
+    Ok(muster_client::delete_encrypted_store(store_path.as_ref(), key.as_ref(), discards_writes)?)
+}
+
+fn convert_key(bytes: Option<Vec<u8>>) -> Result<Option<muster_client::EncryptionKey>, Error> {
+    bytes.as_deref().map(muster_client::EncryptionKey::from_bytes).transpose()
 }
 
 /// Conflates the events, so that a slow collector cannot fill their queue.

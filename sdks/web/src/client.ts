@@ -1,11 +1,13 @@
 import { Attachments } from './attachments.js';
 import type { AttachmentHash, Catalog, Mutation, Query, Row } from './definitions.js';
 import type { Marker } from './durability.js';
+import { appendFingerprint, copyKeys } from './encryption.js';
 import { type ErrorFields, MusterError } from './errors.js';
 import { ExpiryTimer } from './expiry.js';
 import { Link } from './link.js';
 import {
   type ClosedMessage,
+  type EncryptionKeys,
   MESSAGE_VERSION,
   type Operation,
   type OwnerMessage,
@@ -48,6 +50,10 @@ export interface ClientOptions {
   readonly isOnline?: boolean | undefined;
   /** The bytes of attachments that the store keeps although the server has them. The default is 1 GB. */
   readonly attachmentCacheSize?: number | undefined;
+  /** 32 random bytes that encrypt the store. A store without a key is encrypted when it opens. */
+  readonly encryptionKey?: Uint8Array | undefined;
+  /** If the store has this key, it is encrypted again with `encryptionKey` when it opens. */
+  readonly previousEncryptionKey?: Uint8Array | undefined;
 }
 
 /** A query stays subscribed for this long after its last listener, for a screen that returns. */
@@ -95,6 +101,7 @@ export class Client {
 
   private constructor(
     options: ClientOptions,
+    keys: EncryptionKeys,
     clientId: string,
     version: string,
     private readonly lifetime: AbortController,
@@ -155,7 +162,17 @@ export class Client {
       const settings = this.isOpen
         ? this.settings
         : mergeSettings({ token, isOnline }, this.settings);
-      return { name, version, urls, catalog, attachmentCacheSize, ownerId, settings, isTakeover };
+      return {
+        name,
+        version,
+        urls,
+        catalog,
+        attachmentCacheSize,
+        keys,
+        ownerId,
+        settings,
+        isTakeover,
+      };
     };
     platform.runWorker(name, prepareWorker, (error) => this.stopClient(error), signal);
     // The device then dials at once, instead of at the end of its backoff.
@@ -169,9 +186,10 @@ export class Client {
   static async open(options: ClientOptions, platform = BROWSER): Promise<Client> {
     platform.checkEnvironment(options.name);
     const [clientId, lifetime] = [crypto.randomUUID(), new AbortController()];
-    const version = await computeVersion(options.catalog);
+    const keys = copyKeys(options);
+    const version = await appendFingerprint(await computeVersion(options.catalog), keys);
     await platform.registerClient(clientId, lifetime.signal);
-    const client = new Client(options, clientId, version, lifetime, platform);
+    const client = new Client(options, keys, clientId, version, lifetime, platform);
     // Every tab loads the module now, so that it can take over without a network.
     const loadingError = platform.loadModule().then(
       () => undefined,
@@ -199,13 +217,15 @@ export class Client {
    * the only copy of a write's attachment.
    */
   static async deleteStore(
-    options: Pick<ClientOptions, 'name' | 'urls' | 'catalog'> & { discardWrites?: boolean },
+    options: Pick<ClientOptions, 'name' | 'urls' | 'catalog' | 'encryptionKey'> & {
+      discardWrites?: boolean;
+    },
     platform = BROWSER,
   ): Promise<void> {
-    const { name, urls, catalog } = options;
+    const { name, urls, catalog, encryptionKey } = options;
     platform.checkEnvironment(name);
     if (!options.discardWrites) {
-      const client = await Client.open({ name, urls, catalog }, platform);
+      const client = await Client.open({ name, urls, catalog, encryptionKey }, platform);
       await client.call({ op: 'prepare_deletion' }).finally(() => client.close());
     }
     await platform.removeStore(name);

@@ -1,3 +1,4 @@
+import { hasSameKey } from './encryption.js';
 import { createUnknownOutcome, type ErrorFields } from './errors.js';
 import {
   type ClosedMessage,
@@ -151,9 +152,12 @@ export class Link {
     } else if (message.type === 'owner' && message.ownerId !== this.ownerId) {
       this.markRetries();
       if (message.version !== this.version) {
+        const difference = hasSameKey(message.version, this.version)
+          ? 'catalog or SDK version'
+          : 'encryptionKey';
         return this.listener.handleError({
           code: 'version_mismatch',
-          message: 'another tab has this store open with another catalog or SDK version; close it',
+          message: `another tab has this store open with another ${difference}; close it`,
         });
       }
       this.updatePosition(message.state);

@@ -167,6 +167,11 @@ export interface Recovery {
   readonly releasedSize: number;
 }
 
+export interface EncryptionKeys {
+  readonly encryptionKey: readonly number[] | undefined;
+  readonly previousEncryptionKey: readonly number[] | undefined;
+}
+
 /** A tab answers `files_acquired` with these and the compiled module. */
 export interface WorkerOptions {
   readonly name: string;
@@ -174,6 +179,7 @@ export interface WorkerOptions {
   readonly urls: readonly string[];
   readonly catalog: string | undefined;
   readonly attachmentCacheSize: number | undefined;
+  readonly keys: EncryptionKeys;
   readonly ownerId: string;
   readonly settings: Settings;
   /** The token is from before this opening, so it must not undo a sign-out. */

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use muster_client::{Catalog, Driver, Options};
+use muster_client::{Catalog, Driver, EncryptionKey, Options};
 use muster_device::Output;
 use muster_device::json::{JsonAdapter, format_error};
 use rustls::pki_types::CertificateDer;
@@ -30,6 +30,12 @@ pub struct Arguments {
     /// The device's JWT. Without one, it works offline until a set_token request.
     #[arg(long, env = "MUSTER_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Encrypt the store with this key of 64 hexadecimal digits.
+    #[arg(long, env = "MUSTER_ENCRYPTION_KEY", hide_env_values = true)]
+    encryption_key: Option<String>,
+    /// If the store has this key, change it to --encryption-key.
+    #[arg(long, env = "MUSTER_PREVIOUS_ENCRYPTION_KEY", hide_env_values = true)]
+    previous_encryption_key: Option<String>,
     /// Trust the certificates in this PEM file instead of Mozilla's root certificates.
     #[arg(long)]
     root_certificate: Option<PathBuf>,
@@ -118,11 +124,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
+/// The error does not repeat `text`, as that of a clap parser would.
+fn parse_key(text: String) -> anyhow::Result<EncryptionKey> {
+    let bytes = hex::decode(text).ok().filter(|own| own.len() == 32);
+    Ok(EncryptionKey::from_bytes(
+        &bytes.context("an encryption key must be 64 hexadecimal digits")?,
+    )?)
+}
+
 fn create_options(arguments: Arguments) -> anyhow::Result<Options> {
     let mut options = Options::new(arguments.store, arguments.urls, arguments.token);
     options.storage.result_row_count_max = arguments.result_row_count_max;
     options.storage.attachment_cache_size = u64::from(arguments.attachment_cache_mb) << 20;
     options.is_online = !arguments.offline;
+    options.encryption_key = arguments.encryption_key.map(parse_key).transpose()?;
+    options.previous_encryption_key =
+        arguments.previous_encryption_key.map(parse_key).transpose()?;
     if let Some(path) = arguments.root_certificate {
         options.root_certificates = CertificateDer::pem_file_iter(&path)
             .and_then(Iterator::collect)

@@ -3,6 +3,7 @@
 mod access;
 mod benchmark;
 mod device_files;
+mod encryption;
 mod faults;
 mod storage;
 

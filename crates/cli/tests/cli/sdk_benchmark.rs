@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use muster_client::{Client, Options, QueryResult, QueryStatus};
+use muster_client::{Client, EncryptionKey, Options, QueryResult, QueryStatus};
 
 use crate::harness::json;
 use crate::sdk_scenarios::{create_options, start_cluster};
@@ -24,7 +24,9 @@ async fn measure_rust_sdk() {
     let cluster = start_cluster();
     cluster.run_sql(0, ROWS_SQL).unwrap();
     let is_current = |result: &QueryResult| result.status == QueryStatus::Current;
-    let options = create_options(&cluster, 1);
+    let create_key = |_| EncryptionKey::from_bytes(&[1; 32]).unwrap();
+    let encryption_key = std::env::var_os("MUSTER_BENCHMARK_ENCRYPTED").map(create_key);
+    let options = Options { encryption_key, ..create_options(&cluster, 1) };
     // The node builds the set for this device, which is not timed.
     let store_path = cluster.get_path("first");
     let client = Client::open(Options { store_path, ..options.clone() }).await.unwrap();

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use muster_protocol::DeviceId;
 
+use super::encryption::{EncryptionKey, KEY_SUFFIX, unlock_store};
 use super::{AttachmentStore, Queue};
 use crate::Error;
 
@@ -39,7 +40,19 @@ pub(super) fn restrict_permissions(path: &Path) {
 /// undecided write or an unacknowledged rejection, with [`Error::StoreHasUploads`] if it has the only
 /// copy of a write's attachment, and also if the store cannot be read.
 pub fn delete_store(store_path: &Path, discards_writes: bool) -> Result<(), Error> {
-    let opened = store_path.exists().then(|| Queue::open(store_path, u64::MAX, DeviceId([0; 16])));
+    delete_encrypted_store(store_path, None, discards_writes)
+}
+
+/// Like [`delete_store`], which can delete an encrypted store only with `discards_writes`.
+pub fn delete_encrypted_store(
+    store_path: &Path,
+    key: Option<&EncryptionKey>,
+    discards_writes: bool,
+) -> Result<(), Error> {
+    let opened = store_path.exists().then(|| {
+        let _unlocked = unlock_store(store_path, key.filter(|_| !discards_writes), None)?;
+        Queue::open(store_path, u64::MAX, DeviceId([0; 16]))
+    });
     match opened {
         Some(Ok((queue, state))) if !discards_writes => {
             let pending_write_count = state.last_id - state.verdicts.verified_id;
@@ -58,8 +71,10 @@ pub fn delete_store(store_path: &Path, discards_writes: bool) -> Result<(), Erro
         Some(Err(error)) if !discards_writes || error == Error::StoreInUse => return Err(error),
         opened => drop(opened),
     }
-    // The queue goes last, so that an interrupted deletion leaves no rows without an owner.
-    for database in [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ATTACHMENTS_SUFFIX, ""] {
+    // The queue is the last database, so that an interrupted deletion leaves no rows without an owner.
+    for database in
+        [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ATTACHMENTS_SUFFIX, "", KEY_SUFFIX]
+    {
         for suffix in ["-journal", "-wal", ""] {
             let path = append_suffix(store_path, &format!("{database}{suffix}"));
             if let Err(error) = std::fs::remove_file(&path)

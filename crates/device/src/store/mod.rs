@@ -8,6 +8,7 @@ mod copies;
 mod damage;
 mod definitions;
 mod earlier_claims;
+pub mod encryption;
 mod entries;
 mod erasure;
 mod eviction;
@@ -35,7 +36,7 @@ pub(crate) use attachments::{AttachmentStore, FileId, FileRecord, FileState, Use
 pub(crate) use confirmed::*;
 pub(crate) use eviction::{Download, EvictionScope};
 pub(crate) use files::{ATTACHMENTS_SUFFIX, CONFIRMED_SUFFIX, RESERVE_SUFFIX, append_suffix};
-pub use files::{delete_store, get_ticket_path};
+pub use files::{delete_encrypted_store, delete_store, get_ticket_path};
 pub(crate) use queue::*;
 pub(crate) use reserve::{Reserve, ReserveShare};
 use rusqlite::config::DbConfig;
@@ -56,7 +57,7 @@ struct Format {
 
 fn open_connection(path: &Path) -> Result<Connection, Error> {
     let flags = OpenFlags::default().difference(OpenFlags::SQLITE_OPEN_URI);
-    let connection = Connection::open_with_flags(path, flags)?;
+    let connection = encryption::open_connection(path, flags)?;
     if connection.path() == Some("") {
         return Err(Error::InvalidOption(format!("store_path {path:?} does not name a file")));
     }

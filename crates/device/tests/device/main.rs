@@ -5,6 +5,7 @@ mod checkpoints;
 mod connections;
 mod damaged_queues;
 mod dependencies;
+mod encryption;
 mod erased_images;
 mod hidden_queries;
 mod histories;

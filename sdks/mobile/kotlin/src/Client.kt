@@ -56,7 +56,10 @@ data class QueryResult<R>(
 /** One open store. After [close], calls and flows fail with the code `closed`. */
 class Client private constructor(internal val core: CoreClient) {
     companion object {
-        /** Does not wait for the network. `catalog` comes from `muster generate`. */
+        /**
+         * Does not wait for the network. `catalog` comes from `muster generate`. `encryptionKey` is 32 random bytes, and
+         * replaces `previousEncryptionKey` if the store has that.
+         */
         suspend fun open(
             storePath: String,
             urls: List<String>,
@@ -64,9 +67,13 @@ class Client private constructor(internal val core: CoreClient) {
             catalog: String? = null,
             isOnline: Boolean = true,
             attachmentCacheSize: ULong? = null,
+            encryptionKey: ByteArray? = null,
+            previousEncryptionKey: ByteArray? = null,
         ): Client {
             // The opening cannot be interrupted, so a cancelled call waits for it, and releases the store.
-            val client = withContext(NonCancellable) { Client(callCore { openClient(storePath, urls, token, catalog, isOnline, attachmentCacheSize) }) }
+            val client = withContext(NonCancellable) {
+                Client(callCore { openClient(storePath, urls, token, catalog, isOnline, attachmentCacheSize, encryptionKey, previousEncryptionKey) })
+            }
             if (!currentCoroutineContext().isActive) client.close()
             currentCoroutineContext().ensureActive()
             return client
@@ -76,8 +83,8 @@ class Client private constructor(internal val core: CoreClient) {
          * Deletes a store that is not open. Unless `discardWrites` is true, it fails with `store_has_writes` if the
          * store has an undecided write or an unacknowledged rejection.
          */
-        suspend fun deleteStore(storePath: String, discardWrites: Boolean = false) =
-            withContext(Dispatchers.IO) { callCore { uniffi.muster_mobile.deleteStore(storePath, discardWrites) } }
+        suspend fun deleteStore(storePath: String, discardWrites: Boolean = false, encryptionKey: ByteArray? = null) =
+            withContext(Dispatchers.IO) { callCore { uniffi.muster_mobile.deleteStore(storePath, discardWrites, encryptionKey) } }
     }
 
     /** Subscribed while it is collected. It starts with the stored result, and a slow collector gets the newest. */

@@ -9,7 +9,7 @@ import muster.generated.catalog
 /** The running `muster dev` whose data is in `directory`. */
 class Cluster(private val program: String, private val psql: String, private val directory: String) {
     private val description = JsonParser.parseString(File(directory, "cluster.json").readText()).asJsonObject
-    private val urls = description["nodes"].asJsonArray.map { it.asJsonObject["url"].asString }
+    val urls = description["nodes"].asJsonArray.map { it.asJsonObject["url"].asString }
 
     fun runSql(sql: String) = runProgram(psql, "-XAt", "-c", sql, description["database_urls"].asJsonArray[0].asString)
 
@@ -17,7 +17,9 @@ class Cluster(private val program: String, private val psql: String, private val
         runProgram(program, "token", "--data-directory=$directory", "--subject=$ownerId", "--claim=owner_id=$ownerId")
 
     suspend fun openClient(ownerId: Int, isOnline: Boolean = true, token: String = createToken(ownerId), name: String = "store") =
-        Client.open(getStorePath(ownerId, name), urls, token, catalog, isOnline)
+        Client.open(getStorePath(ownerId, name), urls, token, catalog, isOnline, encryptionKey = benchmarkKey)
+
+    private val benchmarkKey = System.getenv("MUSTER_BENCHMARK_ENCRYPTED")?.let { ByteArray(32) { 1 } }
 
     fun getStorePath(ownerId: Int, name: String = "store") = "$directory/$name-$ownerId"
 

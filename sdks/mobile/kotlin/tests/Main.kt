@@ -29,6 +29,7 @@ fun main(arguments: Array<String>) = runBlocking {
     runTest("a numeric that is not finite is unknown") { testNonFiniteDecimals(cluster) }
     runTest("the status reports an error that no event accompanies") { testLastError(cluster) }
     runTest("a cancelled opening releases the store") { testCancelledOpening(cluster) }
+    runTest("only the current key opens an encrypted store") { testEncryption(cluster) }
     runTest("errors have codes") { testErrors(cluster) }
 }
 
@@ -197,6 +198,21 @@ private suspend fun testCancelledOpening(cluster: Cluster) = coroutineScope {
         assertEquals(true, File(storePath).exists())
         Client.deleteStore(storePath)
     }
+}
+
+private suspend fun testEncryption(cluster: Cluster) {
+    val (path, title) = cluster.getStorePath(9301) to "A confidential title"
+    val (firstKey, secondKey) = List(2) { index -> ByteArray(32) { (index + 1).toByte() } }
+    suspend fun openStore(key: ByteArray?, previousKey: ByteArray? = null) =
+        Client.open(path, cluster.urls, null, isOnline = false, encryptionKey = key, previousEncryptionKey = previousKey)
+    cluster.openClient(9301, isOnline = false).apply { mutate(Mutations.CreateItem(id = 930101, title = title)) }.close()
+    assertEquals(true, title in File(path).readText(Charsets.ISO_8859_1))
+    openStore(firstKey).close()
+    assertEquals(false, title in File(path).readText(Charsets.ISO_8859_1))
+    assertEquals("invalid_option", getErrorCode { openStore(ByteArray(16) { 1 }) })
+    assertEquals("wrong_encryption_key", getErrorCode { openStore(secondKey) })
+    openStore(secondKey, firstKey).close()
+    assertEquals("store_has_writes", getErrorCode { Client.deleteStore(path, encryptionKey = secondKey) })
 }
 
 private suspend fun testErrors(cluster: Cluster) {

@@ -24,7 +24,9 @@ export const Client = {
    * `store_has_writes` if the store has anything that the server lacks.
    */
   deleteStore: async (
-    options: Pick<ClientOptions, 'directory' | 'urls' | 'catalog'> & { discardWrites?: boolean },
+    options: Pick<ClientOptions, 'directory' | 'urls' | 'catalog' | 'encryptionKey'> & {
+      discardWrites?: boolean;
+    },
   ): Promise<void> =>
     SharedClient.deleteStore(
       { ...options, name: randomUUID() },

@@ -10,6 +10,7 @@ const RETRY_DELAY_MS = 10;
  */
 export const STORE_FILE_NAMES = [
   'receipts-v1',
+  'store-key',
   ...['store', 'store-confirmed', 'store-attachments'].flatMap((name) =>
     ['', '-wal', '-journal'].map((suffix) => name + suffix),
   ),

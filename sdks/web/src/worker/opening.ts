@@ -6,13 +6,13 @@ import initialize, { FileSystem, WasmDevice } from '../../wasm/dist/muster_wasm.
 export async function createOpener(
   module: WebAssembly.Module,
   files: readonly AccessHandle[],
-  { urls, catalog, attachmentCacheSize }: WorkerOptions,
+  { urls, catalog, attachmentCacheSize, keys }: WorkerOptions,
 ): Promise<(token: string | undefined, isOnline: boolean) => WasmDevice> {
   await initialize({ module_or_path: module });
   const fileSystem = new FileSystem(STORE_FILE_NAMES.slice(1), files.slice(1));
   return (token, isOnline) => {
     const seed = crypto.getRandomValues(new Uint8Array(32));
-    const options = JSON.stringify({ urls, token, isOnline, attachmentCacheSize });
+    const options = JSON.stringify({ urls, token, isOnline, attachmentCacheSize, ...keys });
     return new WasmDevice(fileSystem, options, catalog, seed);
   };
 }

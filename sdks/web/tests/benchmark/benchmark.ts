@@ -1,4 +1,4 @@
-/** Times the web SDK, and the same work through `muster device` as the native reference. */
+/** Times the web and Node.js SDKs, and the same work through `muster device` as the native reference. */
 
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
@@ -9,6 +9,7 @@ import { setTimeout } from 'node:timers/promises';
 import { expect } from '@playwright/test';
 
 import type { ClientOptions } from '@muster/web';
+import * as node from '@muster/web/node';
 import { createTemporaryDirectory, MUSTER_PROGRAM, removeDirectory } from '../support/cluster.ts';
 import { test } from '../support/owner.ts';
 import { Browser } from './browser.ts';
@@ -18,6 +19,8 @@ const WRITE_COUNT = 500;
 const SET_ROW_COUNT = 1_000_000;
 const ROUND_COUNT = 3;
 const BROWSER_START_DELAY_MS = 1000;
+/** An array, because the browser gets its arguments as JSON. */
+const KEY = process.env.MUSTER_BENCHMARK_ENCRYPTED ? new Array<number>(32).fill(1) : null;
 
 /** Milliseconds, by the name of the measurement. */
 type Samples = Record<string, number[]>;
@@ -54,14 +57,17 @@ async function createWebSubject(pageUrl: string, options: ClientOptions): Promis
     async reopen(isOnline) {
       await browser.loadPage(pageUrl);
       return browser.evaluate(
-        async (options) => {
-          const start = performance.now();
-          window.client = await window.muster.Client.open(options);
+        async ({ key, ...options }) => {
+          const [start, encryptionKey] = [
+            performance.now(),
+            key ? Uint8Array.from(key) : undefined,
+          ];
+          window.client = await window.muster.Client.open({ ...options, encryptionKey });
           window.renderList();
           await window.waitForScreen(() => document.querySelector('li'));
           return performance.now() - start;
         },
-        { ...options, isOnline },
+        { ...options, isOnline, key: KEY },
       );
     },
     write: (ids) =>
@@ -95,6 +101,46 @@ async function createWebSubject(pageUrl: string, options: ClientOptions): Promis
   };
 }
 
+function createNodeSubject({ urls, token }: ClientOptions): Subject {
+  const directory = createTemporaryDirectory();
+  const encryptionKey = KEY ? Uint8Array.from(KEY) : undefined;
+  let client: node.Client | undefined;
+  const measure = async (action: () => Promise<unknown>) => {
+    const start = performance.now();
+    return action().then(() => performance.now() - start);
+  };
+  const waitForResult = (name: string, isLast: (result: node.QueryResult<object>) => unknown) =>
+    new Promise((resolve) => {
+      client!.subscribe({ kind: 'query', name }, {}, (result) => isLast(result) && resolve(result));
+    });
+  const closeClient = async () => client?.close();
+  return {
+    restart: closeClient,
+    async reopen(isOnline) {
+      await closeClient();
+      return measure(async () => {
+        client = await node.Client.open({ directory, urls, token, isOnline, encryptionKey });
+        client.subscribe({ kind: 'query', name: 'item_count' }, {}, () => {});
+        await waitForResult('items', (result) => result.rows.length);
+      });
+    },
+    async write(ids) {
+      const [times, mutation] = [[] as number[], node.defineMutation('increment_counter')];
+      for (const id of ids) times.push(await measure(() => client!.mutate(mutation, { id })));
+      return times;
+    },
+    reconnect: () => measure(() => client!.setOnline(true).then(() => client!.waitForSync())),
+    download: () =>
+      measure(() =>
+        waitForResult(
+          'all_readings',
+          (own) => own.status === 'current' && own.rowCount === SET_ROW_COUNT,
+        ),
+      ),
+    close: () => closeClient().then(() => removeDirectory(directory)),
+  };
+}
+
 interface Line {
   query?: string;
   status?: string;
@@ -108,7 +154,10 @@ function createNativeSubject({ urls, token }: ClientOptions): Subject {
   const options = ['device', `--store=${join(directory, 'store')}`, `--url=${urls[0]}`];
   let device: ReturnType<typeof startDevice> | undefined;
   const startDevice = (isOnline: boolean) => {
-    const env = { MUSTER_TOKEN: token };
+    const env = {
+      MUSTER_TOKEN: token,
+      MUSTER_ENCRYPTION_KEY: KEY ? Buffer.from(KEY).toString('hex') : undefined,
+    };
     const child = spawn(MUSTER_PROGRAM, isOnline ? options : [...options, '--offline'], { env });
     return { child, lines: createInterface(child.stdout)[Symbol.asyncIterator]() };
   };
@@ -185,13 +234,14 @@ test('benchmark', async ({ owner, cluster, pageUrl }) => {
   const itemIds = (await cluster.runSql('SELECT id FROM items')).map(({ id }) => Number(id));
   // The node builds the set during this round, which is not counted.
   await runRound(createNativeSubject(owner.options), itemIds, {});
-  const samples: Record<'web' | 'native', Samples> = { web: {}, native: {} };
+  const samples: Record<'web' | 'node' | 'native', Samples> = { web: {}, node: {}, native: {} };
   for (let round = 0; round < ROUND_COUNT; round++) {
     const options = { ...owner.options, name: `round-${round}` };
     await runRound(await createWebSubject(pageUrl, options), itemIds, samples.web);
+    await runRound(createNodeSubject(options), itemIds, samples.node);
     await runRound(createNativeSubject(options), itemIds, samples.native);
   }
-  const expectedSum = String((2 * ROUND_COUNT + 1) * WRITE_COUNT);
+  const expectedSum = String((3 * ROUND_COUNT + 1) * WRITE_COUNT);
   expect(await cluster.runSql('SELECT sum(counter) FROM items')).toEqual([{ sum: expectedSum }]);
   for (const [name, measurements] of Object.entries(samples)) {
     const rows = Object.entries(measurements).map(([key, times]) => [key, summarizeSamples(times)]);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use js_sys::Reflect;
+use muster_device::encryption::{FileCipher, RandomAccess};
 use sqlite_wasm_rs::vfs::{VfsError, VfsErrorCode, VfsResult};
 use wasm_bindgen::JsValue;
 use web_sys::{FileSystemReadWriteOptions, FileSystemSyncAccessHandle};
@@ -17,7 +18,9 @@ const FULL_DISK_ERROR_NAMES: [&str; 2] = ["QuotaExceededError", "NS_ERROR_FILE_N
 /// Invariant: the content is that of `handle` with `writes` applied, and those do not overlap. So
 /// writes that the browser refuses stay, and are still read.
 pub struct File {
-    handle: FileSystemSyncAccessHandle,
+    handle: Handle,
+    /// It is below `writes`, so that combined writes are encrypted together.
+    pub cipher: Option<FileCipher>,
     is_buffered: bool,
     /// By offset.
     writes: BTreeMap<u64, Vec<u8>>,
@@ -27,18 +30,26 @@ pub struct File {
 impl File {
     /// If `is_buffered`, a transaction whose commit failed can still reach the disk later.
     pub fn new(handle: FileSystemSyncAccessHandle, is_buffered: bool) -> Self {
-        Self { handle, is_buffered, writes: BTreeMap::new(), buffered_size: 0 }
+        Self {
+            handle: Handle(handle),
+            cipher: None,
+            is_buffered,
+            writes: BTreeMap::new(),
+            buffered_size: 0,
+        }
     }
 
     pub fn get_size(&self) -> VfsResult<u64> {
-        let size = self.handle.get_size().map_err(convert_error(VfsErrorCode::IoStat))?;
+        let size = self.handle.0.get_size().map_err(convert_error(VfsErrorCode::IoStat))?;
         Ok(self.get_buffered_end().max(size as u64))
     }
 
     /// Returns the number of bytes read, which is smaller than `bytes` only at the end of the file.
     pub fn read(&self, bytes: &mut [u8], offset: u64) -> VfsResult<usize> {
-        let result = self.handle.read_with_u8_array_and_options(bytes, &create_options(offset));
-        let count = result.map_err(convert_error(VfsErrorCode::IoRead))? as usize;
+        let count = match &self.cipher {
+            Some(cipher) => cipher.read_at(&self.handle, bytes, offset),
+            None => self.handle.read_at(bytes, offset),
+        }?;
         bytes[count..].fill(0);
         let end = offset + bytes.len() as u64;
         for (&write_offset, written) in self.find_writes(offset..end) {
@@ -79,7 +90,8 @@ impl File {
     }
 
     pub fn truncate(&mut self, size: u64) -> VfsResult<()> {
-        let result = self.handle.truncate_with_f64(size as f64);
+        let stored_size = if self.cipher.is_some() { FileCipher::round_size(size) } else { size };
+        let result = self.handle.0.truncate_with_f64(stored_size as f64);
         result.map_err(convert_error(VfsErrorCode::IoTruncate))?;
         self.writes.retain(|&offset, bytes| {
             bytes.truncate(size.saturating_sub(offset).min(bytes.len() as u64) as usize);
@@ -90,7 +102,7 @@ impl File {
 
     pub fn flush(&mut self) -> VfsResult<()> {
         self.write_buffer()?;
-        self.handle.flush().map_err(convert_error(VfsErrorCode::IoSync))
+        self.handle.0.flush().map_err(convert_error(VfsErrorCode::IoSync))
     }
 
     fn find_writes(&self, range: Range<u64>) -> impl Iterator<Item = (&u64, &Vec<u8>)> {
@@ -103,7 +115,25 @@ impl File {
     }
 
     fn write_to_handle(&self, bytes: &[u8], offset: u64) -> VfsResult<()> {
-        let result = self.handle.write_with_u8_array_and_options(bytes, &create_options(offset));
+        match &self.cipher {
+            Some(cipher) => cipher.write_at(&self.handle, bytes, offset),
+            None => self.handle.write_at(bytes, offset),
+        }
+    }
+}
+
+struct Handle(FileSystemSyncAccessHandle);
+
+impl RandomAccess for Handle {
+    type Error = VfsError;
+
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> VfsResult<usize> {
+        let result = self.0.read_with_u8_array_and_options(bytes, &create_options(offset));
+        Ok(result.map_err(convert_error(VfsErrorCode::IoRead))? as usize)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> VfsResult<()> {
+        let result = self.0.write_with_u8_array_and_options(bytes, &create_options(offset));
         let count = result.map_err(convert_error(VfsErrorCode::IoWrite))?;
         // Firefox reports a full quota, and Chromium a full disk, by a short write.
         if count != bytes.len() as f64 {

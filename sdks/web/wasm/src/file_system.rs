@@ -4,6 +4,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use muster_device::Error;
+use muster_device::encryption::{ENCRYPTED_SUFFIXES, EncryptionKey, StoreFiles, convert_store};
 use sqlite_wasm_rs::WasmOsCallback;
 use sqlite_wasm_rs::vfs::{
     AccessMode, LockLevel, OpenOptions, OpenRequest, OpenedFile, SQLiteIoMethods, SQLiteVfs,
@@ -52,10 +54,52 @@ impl FileSystem {
         }
     }
 
+    /// Call it once, before the device opens.
+    pub(crate) fn unlock_store(
+        &mut self,
+        key: Option<EncryptionKey>,
+        previous_key: Option<EncryptionKey>,
+    ) -> Result<(), Error> {
+        convert_store(self, key.as_ref(), previous_key.as_ref())?;
+        for (index, suffix) in ENCRYPTED_SUFFIXES.into_iter().enumerate() {
+            self.update_file(suffix, |file| {
+                file.cipher = key.as_ref().map(|own| own.create_cipher(index));
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn update_file<T>(
+        &self,
+        suffix: &str,
+        update: impl FnOnce(&mut File) -> VfsResult<T>,
+    ) -> Result<T, Error> {
+        let file = self.get_file(&format!("store{suffix}"));
+        file.and_then(|own| update(&mut own.borrow_mut())).map_err(|error| match error.code() {
+            VfsErrorCode::Full => Error::StoreFull,
+            _ => Error::Store(format!("cannot access store{suffix} for its encryption: {error:?}")),
+        })
+    }
+
     fn get_file(&self, name: &str) -> VfsResult<&Rc<RefCell<File>>> {
         self.0.get(name).ok_or_else(|| {
             VfsError::new(VfsErrorCode::CantOpen, format!("no file {name:?} is acquired").into())
         })
+    }
+}
+
+impl StoreFiles for FileSystem {
+    fn read_at(&mut self, suffix: &str, bytes: &mut [u8], offset: u64) -> Result<usize, Error> {
+        self.update_file(suffix, |file| file.read(bytes, offset))
+    }
+
+    fn write_durably(&mut self, suffix: &str, bytes: &[u8], offset: u64) -> Result<(), Error> {
+        self.update_file(suffix, |file| file.write(bytes, offset).and_then(|()| file.flush()))
+    }
+
+    fn truncate_file(&mut self, suffix: &str, size: u64) -> Result<(), Error> {
+        self.update_file(suffix, |file| file.truncate(size))
     }
 }
 

@@ -9,6 +9,7 @@ mod results;
 
 use std::time::Duration;
 
+use muster_device::encryption::EncryptionKey;
 use muster_device::json::{JsonAdapter, format_status};
 use muster_device::{
     Action, AttachmentCommand, Config, Device, DownloadProgress, Error, Event, Output, Request,
@@ -56,6 +57,8 @@ struct Options {
     token: Option<String>,
     is_online: bool,
     attachment_cache_size: Option<u64>,
+    encryption_key: Option<Vec<u8>>,
+    previous_encryption_key: Option<Vec<u8>>,
 }
 
 #[wasm_bindgen]
@@ -74,12 +77,12 @@ impl WasmDevice {
     /// `options` is JSON, and `seed` is 32 random bytes. Throws an object with `code` and `message`.
     #[wasm_bindgen(constructor)]
     pub fn open(
-        file_system: FileSystem,
+        mut file_system: FileSystem,
         options: &str,
         catalog: Option<String>,
         seed: &[u8],
     ) -> Result<WasmDevice, JsValue> {
-        let device = open_device(options, catalog, seed).map_err(|error| {
+        let device = open_device(&mut file_system, options, catalog, seed).map_err(|error| {
             let error = json!({"code": error.get_code(), "message": error.to_string()});
             js_sys::JSON::parse(&error.to_string()).unwrap_or_else(|exception| exception)
         })?;
@@ -239,10 +242,21 @@ impl WasmDevice {
     }
 }
 
-fn open_device(options: &str, catalog: Option<String>, seed: &[u8]) -> Result<Device, Error> {
+fn open_device(
+    file_system: &mut FileSystem,
+    options: &str,
+    catalog: Option<String>,
+    seed: &[u8],
+) -> Result<Device, Error> {
     let refuse = |error: &dyn ToString| Error::InvalidOption(error.to_string());
-    let Options { urls, token, is_online, attachment_cache_size } =
-        serde_json::from_str(options).map_err(|error| refuse(&error))?;
+    let Options {
+        urls,
+        token,
+        is_online,
+        attachment_cache_size,
+        encryption_key,
+        previous_encryption_key,
+    } = serde_json::from_str(options).map_err(|error| refuse(&error))?;
     let catalog = catalog.map(|json| Catalog::from_json(json.as_bytes())).transpose();
     let mut storage = StorageLimits { reserved_size: RESERVED_SIZE, ..Default::default() };
     attachment_cache_size.inspect(|&size| storage.attachment_cache_size = size);
@@ -256,6 +270,10 @@ fn open_device(options: &str, catalog: Option<String>, seed: &[u8]) -> Result<De
         storage,
         faults: Default::default(),
     };
+    let convert_key =
+        |bytes: Option<Vec<u8>>| bytes.as_deref().map(EncryptionKey::from_bytes).transpose();
+    file_system
+        .unlock_store(convert_key(encryption_key)?, convert_key(previous_encryption_key)?)?;
     Device::open(config, get_time())
 }
 

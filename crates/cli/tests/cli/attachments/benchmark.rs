@@ -25,8 +25,11 @@ fn time_writes(device: &mut DeviceProcess, next_id: &mut u64, label: &str, durat
     // After a reconnection, the first write also waits for the handshake and the earlier writes.
     let first_ms = times.remove(0);
     times.sort();
-    let (count, median_ms, maximum_ms) = (times.len(), times[times.len() / 2], times[times.len() - 1]);
-    println!("{label}: first {first_ms} ms; {count} more: median {median_ms} ms, maximum {maximum_ms} ms");
+    let (count, median_ms, maximum_ms) =
+        (times.len(), times[times.len() / 2], times[times.len() - 1]);
+    println!(
+        "{label}: first {first_ms} ms; {count} more: median {median_ms} ms, maximum {maximum_ms} ms"
+    );
 }
 
 /// `MUSTER_BENCHMARK_S` is the time with uploads. All photos take about 1,250 s.

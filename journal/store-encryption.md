@@ -1,0 +1,26 @@
+# Encrypting a device's store
+
+| Option | Result |
+|---|---|
+| SQLCipher | Tried. After damage to one page it failed with `out of memory` where a plain store recovers. It added 4 MB on Android. The repair of [the schema](schema-copy.md) also reads pages below it, and a wrong key looks like damage. |
+| An authenticated cipher per page | Not built. Its reserved bytes change every page's layout, so an existing store needs a second copy, for which a tablet may have no room. A browser cannot rename that copy into place. |
+| **A cipher below SQLite that keeps lengths** | Chosen. SQLite and the repairs see the same bytes as without a key. It does not authenticate. |
+
+With XTS, a block's ciphertext depends only on that block and its position. A WAL frame ends within a sector, so appending
+rewrites the sector's earlier bytes, and with XTS it rewrites them unchanged. A wide-block cipher would let a torn write damage a committed frame.
+
+The key encrypts the data itself. A wrapped data key would change in an instant, but the old key and an old copy of the key
+file would still decrypt everything. One conversion in place then serves both the first encryption and a change of the key.
+
+Natively the cipher is a VFS around SQLite's own, which needs unsafe code. In WebAssembly it is inside the SDK's file, because
+that file system reads WAL headers to claim quota, and combines writes.
+
+## Wrong guesses
+
+- The first native VFS crashed. Its file had a `u128`, which needs an alignment of 16, and SQLite gives 8. A constant assertion now checks that.
+
+## Not done
+
+- The deterministic simulation, the full-disk reproducers and the fleet run without a key.
+- A conversion reports no progress, and does not release the reserve on a full native disk.
+- Keys are not erased from memory.
