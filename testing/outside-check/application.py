@@ -1,0 +1,139 @@
+"""The application of the outside check. Each write raises its region's version first, so `journal` has the order of the commits."""
+
+import re
+
+from harness import format_literal
+
+REGION_IDS = (1, 2, 3)
+# The tables of versioned texts. The revision is compared and raised by the statement, by a trigger, by both, and by a function.
+TEXT_TABLES = ("notes", "memos", "reports", "forms")
+TABLES = ("ledgers", "journal", "jobs", "tasks", "totals", "visits", "photos", *TEXT_TABLES)
+SCHEMA = """
+CREATE TABLE ledgers (id int PRIMARY KEY, version int NOT NULL DEFAULT 0);
+CREATE TABLE journal (region_id int, version int, operation bigint NOT NULL, PRIMARY KEY (region_id, version));
+CREATE TABLE jobs (id bigint PRIMARY KEY, region_id int NOT NULL, owner_id int NOT NULL, status text NOT NULL, priority int NOT NULL,
+    quantity int NOT NULL DEFAULT 5 CHECK (quantity >= 0), slot int, UNIQUE (region_id, slot) DEFERRABLE INITIALLY DEFERRED);
+CREATE TABLE tasks (id bigint PRIMARY KEY, job_id bigint NOT NULL REFERENCES jobs ON DELETE CASCADE, minutes int NOT NULL);
+CREATE TABLE totals (id int PRIMARY KEY, change_count int NOT NULL DEFAULT 0);
+CREATE TABLE visits (id bigint PRIMARY KEY, region_id int NOT NULL, minutes int NOT NULL, call_count int);
+CREATE TABLE photos (id bigint PRIMARY KEY, region_id int NOT NULL, hash text NOT NULL);
+CREATE TABLE outages (id int PRIMARY KEY);
+CREATE TABLE calls (is_declared boolean, transaction_id xid8 DEFAULT pg_current_xact_id());
+CREATE INDEX ON jobs (owner_id); CREATE INDEX ON tasks (job_id); CREATE INDEX ON photos (hash); CREATE INDEX ON photos (region_id);
+""" + "".join(f"""
+CREATE TABLE {table} (id bigint PRIMARY KEY, region_id int NOT NULL, revision int NOT NULL, body text NOT NULL CHECK (body <> ''));
+CREATE INDEX ON {table} (region_id);""" for table in TEXT_TABLES) + """
+CREATE FUNCTION count_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    UPDATE totals SET change_count = change_count + 1 WHERE id = NEW.region_id;
+    INSERT INTO calls VALUES (true); RETURN NEW; END $$;
+CREATE TRIGGER count_change BEFORE UPDATE OF status ON jobs FOR EACH ROW EXECUTE FUNCTION count_change();
+CREATE FUNCTION check_visit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    IF EXISTS (TABLE outages) THEN RAISE object_in_use; ELSIF NEW.minutes = 13 THEN RAISE 'invalid minutes'; END IF;
+    NEW.call_count := set_config('visits.call_count', (coalesce(nullif(current_setting('visits.call_count', true), ''), '0')::int + 1)::text, true);
+    INSERT INTO calls VALUES (false); RETURN NEW; END $$;
+CREATE TRIGGER check_visit BEFORE INSERT ON visits FOR EACH ROW EXECUTE FUNCTION check_visit();
+CREATE FUNCTION raise_revision() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    IF NEW.revision <> OLD.revision THEN RAISE 'conflict'; END IF; NEW.revision := OLD.revision + 1; RETURN NEW; END $$;
+CREATE TRIGGER raise_revision BEFORE UPDATE ON memos FOR EACH ROW EXECUTE FUNCTION raise_revision();
+CREATE TRIGGER raise_revision BEFORE UPDATE ON reports FOR EACH ROW EXECUTE FUNCTION raise_revision();
+CREATE FUNCTION edit_form(own_region_id int, form_id bigint, seen int, new_body text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    UPDATE forms SET body = new_body, revision = revision + 1 WHERE (region_id, id, revision) = (own_region_id, form_id, seen);
+    IF NOT FOUND THEN RAISE 'conflict'; END IF; END $$;
+-- Returns NULL, or the code of the error. Each statement must affect one row. The write is rolled back unless `is_kept`.
+CREATE FUNCTION run_write(statements text[], is_kept boolean) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE statement text; affected_count int; BEGIN
+    FOREACH statement IN ARRAY statements LOOP
+        EXECUTE statement; GET DIAGNOSTICS affected_count = ROW_COUNT;
+        IF affected_count <> 1 THEN RAISE no_data_found; END IF;
+    END LOOP;
+    SET CONSTRAINTS ALL IMMEDIATE;
+    IF NOT is_kept THEN RAISE SQLSTATE 'OC000'; END IF;
+    RETURN NULL;
+EXCEPTION WHEN no_data_found THEN RETURN 'no_row'; WHEN OTHERS THEN RETURN nullif(SQLSTATE, 'OC000'); END $$;
+"""
+# Region r has the owners 10r and 10r + 1.
+SEED_SQL = """
+INSERT INTO ledgers VALUES ({region_id}); INSERT INTO totals VALUES ({region_id});
+INSERT INTO jobs SELECT {region_id} * 1000 + n, {region_id}, {region_id} * 10 + n % 2, 'open', n * 37 % 100 FROM generate_series(1, 90) AS n;
+INSERT INTO tasks SELECT id, id, id % 50 FROM jobs WHERE region_id = {region_id} AND id % 3 = 0;
+""" + "".join(f"INSERT INTO {table} SELECT {{region_id}} * 1000 + n, {{region_id}}, 1, 'seed' FROM generate_series(1, 3) AS n;" for table in TEXT_TABLES)
+KEY_COLUMNS = {table: "id" if table in ("ledgers", "totals") else "region_id" for table in TABLES if table != "tasks"}
+LAYOUT = 'ignored = ["outages", "calls"]\nreference = { tasks = "job_id" }\n[key]\n' + "".join(f'{name} = "{key}"\n' for name, key in KEY_COLUMNS.items())
+ACCESS = "link: all\nspare rows: all\nattachments: photos.hash"
+
+OWN_REGION, OWN_JOBS = "region_id = :auth_region_id", "owner_id = :auth_owner_id"
+REEXECUTED_QUERIES = {
+    "job_ranks": f"SELECT id, quantity, percent_rank() OVER (ORDER BY priority) < 0.5 AS is_low FROM jobs WHERE {OWN_JOBS} ORDER BY id",
+    "job_rollup": f"SELECT status, sum(quantity) AS total FROM jobs WHERE {OWN_JOBS} GROUP BY ROLLUP (status) ORDER BY status",
+    "last_tasks": f"""SELECT j.id, t.minutes FROM jobs j, LATERAL (SELECT minutes FROM tasks WHERE job_id = j.id ORDER BY id DESC LIMIT 1) t
+        WHERE {OWN_JOBS} ORDER BY j.priority, j.id LIMIT 9""",
+}
+QUERIES = {
+    **REEXECUTED_QUERIES,
+    "jobs": f"SELECT id, status, priority, quantity, slot FROM jobs WHERE {OWN_JOBS} ORDER BY id",
+    "top_jobs": f"SELECT id, priority FROM jobs WHERE {OWN_JOBS} AND status = 'open' ORDER BY priority DESC, id LIMIT 5",
+    "job_counts": f"SELECT status, count(*) AS total FROM jobs WHERE {OWN_JOBS} GROUP BY status ORDER BY status",
+    "open_tasks": f"SELECT t.id, t.job_id, j.priority FROM tasks t JOIN jobs j ON j.id = t.job_id WHERE {OWN_JOBS} AND status = 'open' ORDER BY t.id",
+    "task_totals": f"""-- inputs: tasks
+        SELECT j.id, sum(t.minutes) AS minutes FROM jobs j LEFT JOIN tasks t ON t.job_id = j.id WHERE {OWN_JOBS} GROUP BY j.id ORDER BY j.id""",
+    "totals": "SELECT id, change_count FROM totals WHERE id = :auth_region_id",
+    "photos": f"SELECT id, hash FROM photos WHERE {OWN_REGION} ORDER BY id",
+    **{table: f"SELECT id, revision, body FROM {table} WHERE {OWN_REGION} ORDER BY id" for table in TEXT_TABLES},
+}
+OWN_JOB, OWN_TEXT = f"WHERE id = :id AND {OWN_JOBS}", f"WHERE id = :id AND {OWN_REGION}"
+DEVICE_STATEMENTS = {
+    "create_job": "INSERT INTO jobs (id, region_id, owner_id, status, priority) VALUES (:id, :auth_region_id, :auth_owner_id, 'open', :priority)",
+    "set_status": f"UPDATE jobs SET status = :status {OWN_JOB}",
+    "set_priority": f"UPDATE jobs SET priority = :priority {OWN_JOB}",
+    "set_slot": f"UPDATE jobs SET slot = :slot {OWN_JOB}",
+    "add_quantity": f"UPDATE jobs SET quantity = quantity + :amount {OWN_JOB}",
+    "divide_quantity": f"UPDATE jobs SET quantity = quantity * 3 / :amount {OWN_JOB}",
+    "delete_job": f"DELETE FROM jobs {OWN_JOB}",
+    "create_task": "INSERT INTO tasks (id, job_id, minutes) VALUES (:id, :job_id, :minutes)",
+    "create_visit": "INSERT INTO visits (id, region_id, minutes) VALUES (:id, :auth_region_id, :minutes)",
+    "create_photo": "INSERT INTO photos (id, region_id, hash) VALUES (:id, :auth_region_id, :hash)",
+    "edit_notes": f"UPDATE notes SET body = :body, revision = revision + 1 {OWN_TEXT} AND revision = :seen",
+    "edit_memos": f"UPDATE memos SET body = :body, revision = :seen {OWN_TEXT}",
+    "edit_reports": f"UPDATE reports SET body = :body {OWN_TEXT} AND revision = :seen",
+    "edit_forms": "SELECT edit_form(:auth_region_id, :id, :seen, :body)",
+}
+RANKED_JOB = f"(SELECT id FROM jobs WHERE {OWN_JOBS} ORDER BY priority DESC, id OFFSET :rank LIMIT 1)"
+OFFICE_STATEMENTS = {
+    "reassign_job": f"UPDATE jobs SET owner_id = owner_id # 1 WHERE id = {RANKED_JOB}",
+    "reorder_job": f"UPDATE jobs SET priority = :priority, status = :status WHERE id = {RANKED_JOB}",
+    "remove_job": f"DELETE FROM jobs WHERE id = {RANKED_JOB}",
+    "create_job": DEVICE_STATEMENTS["create_job"],
+    **{f"replace_{table}": f"UPDATE {table} SET body = :body, revision = revision + {int(table in ('notes', 'forms'))} "
+       "WHERE id = :auth_region_id * 1000 + 1 + :rank % 3" for table in TEXT_TABLES},
+}
+
+
+def list_statements(statement: str) -> list[str]:
+    return ["UPDATE ledgers SET version = version + 1 WHERE id = :auth_region_id", statement,
+            "INSERT INTO journal (region_id, version, operation) SELECT id, version, :operation FROM ledgers WHERE id = :auth_region_id"]
+
+
+# check_visit and edit_form have no declaration, so their writes must commit alone.
+DECLARATIONS = {"count_change": [name for name, sql in DEVICE_STATEMENTS.items() if sql.startswith("UPDATE jobs")], "raise_revision": ["edit_memos"]}
+MUTATIONS = {name: "".join(f"-- shared transaction: {function}\n" for function, names in DECLARATIONS.items() if name in names)
+             + "-- access: public\n" + ";\n".join(list_statements(sql)) for name, sql in DEVICE_STATEMENTS.items()}
+
+
+def bind_parameters(sql: str, owner_id: int, arguments: dict) -> str:
+    values = {"auth_owner_id": owner_id, "auth_region_id": owner_id // 10, **arguments}
+    return re.sub(r"(?<![:\w]):([a-z_]+)", lambda match: f"({value})" if isinstance(value := values[match[1]], int) else format_literal(value), sql)
+
+
+def format_write(write: dict) -> str:
+    """Returns the first argument of the SQL function run_write."""
+    statements = list_statements({**DEVICE_STATEMENTS, **OFFICE_STATEMENTS}[write["mutation"]])
+    return f"ARRAY[{', '.join(format_literal(bind_parameters(sql, write['owner_id'], write['args'])) for sql in statements)}]"
+
+
+def format_json_query(sql: str) -> str:
+    return f"SELECT coalesce(jsonb_agg(result), '[]') FROM ({sql}) AS result"
+
+
+def format_table_query(table: str, region_id: int) -> str:
+    condition = f"{KEY_COLUMNS[table]} = {region_id}" if table in KEY_COLUMNS else f"job_id IN (SELECT id FROM jobs WHERE region_id = {region_id})"
+    return format_json_query(f"SELECT * FROM {table} WHERE {condition} ORDER BY 1, 2")

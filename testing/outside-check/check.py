@@ -1,0 +1,276 @@
+"""Checks a record against a new PostgreSQL database, which runs the same SQL one write at a time in the order of the commits."""
+
+import argparse
+import copy
+import itertools
+import json
+import math
+import re
+import sys
+import tempfile
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import harness
+from application import (
+    DEVICE_STATEMENTS,
+    QUERIES,
+    REGION_IDS,
+    SCHEMA,
+    SEED_SQL,
+    TABLES,
+    bind_parameters,
+    format_json_query,
+    format_table_query,
+    format_write,
+)
+from planted_faults import PLANTED_FAULTS
+
+# A current result is at most 5 s behind. The rest is for the pipe to the recorder.
+CURRENT_AGE_MAX_S = 6
+REFERENCE_SQL = """
+CREATE TABLE queries (owner_id int, name text, sql text, last_rows jsonb);
+CREATE TABLE rejected_writes (operation bigint PRIMARY KEY, first_version int, last_version int, statements text[], code text);
+CREATE FUNCTION list_changed_results() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+DECLARE query queries; new_rows jsonb; BEGIN
+    DELETE FROM rejected_writes WHERE CASE WHEN (SELECT version FROM ledgers) BETWEEN first_version AND last_version
+        THEN run_write(statements, false) = code END;
+    FOR query IN TABLE queries LOOP
+        EXECUTE query.sql INTO new_rows;
+        CONTINUE WHEN new_rows = query.last_rows;
+        UPDATE queries SET last_rows = new_rows WHERE (owner_id, name) = (query.owner_id, query.name);
+        RETURN NEXT jsonb_build_array('state', query.owner_id, query.name, (SELECT version FROM ledgers), new_rows);
+    END LOOP; END $$;
+"""
+# The mutations whose effect a device may show in each query.
+PREDICTED_MUTATIONS = {query: {name for name, statement in DEVICE_STATEMENTS.items()
+                               if (table := re.match(r"(?:UPDATE|INSERT INTO|DELETE FROM) (\w+)", statement)) and re.search(rf"\b{table[1]}\b", sql)}
+                       for query, sql in QUERIES.items()}
+
+
+class RegionChecker:
+    def __init__(self, region_id: int, records: list[dict]) -> None:
+        self.region_id, self.records, self.counts, self.violations = region_id, records, Counter(), []
+        self.device_writes, self.rejections, self.report_times = defaultdict(list), {}, {}
+        self.final = next(own for own in self.list_records("tables") if own["region_id"] == region_id)
+        self.journal = [row["operation"] for row in self.final["tables"]["journal"]]
+        self.versions = {operation: version for version, operation in enumerate(self.journal, 1)}
+        self.writes = {own["args"]["operation"]: own for own in self.list_records("write", "office_write")}
+        commits = [(own["time"], self.versions[own["operation"]]) for own in self.list_records("office_commit") if own["operation"] in self.versions]
+        self.commit_times, self.commit_versions = [time for time, _ in commits], [0, *itertools.accumulate((own for _, own in commits), max)]
+        for reply in self.list_records("reply"):
+            if "mutation_id" in reply["message"]:
+                self.device_writes[reply["owner_id"]].append({**self.writes[reply["operation"]], "operation": reply["operation"],
+                                                              "mutation_id": reply["message"]["mutation_id"], "reply_time": reply["time"]})
+        for own in self.list_records("final"):
+            self.rejections |= {report["args"]["operation"]: report for report in own["rejections"]}
+        for own in self.list_records("event"):
+            if own["message"]["event"] == "rejection":
+                self.report_times.setdefault(own["message"]["args"]["operation"], own["time"])
+
+    def list_records(self, *kinds: str) -> list[dict]:
+        return [own for own in self.records if own["kind"] in kinds and own.get("owner_id", self.region_id * 10) // 10 == self.region_id]
+
+    def record_check(self, name: str, is_kept: object, detail: object = "") -> None:
+        self.counts[name] += 1
+        if not is_kept:
+            self.violations.append((name, f"region {self.region_id}: {str(detail)[:900]}"))
+
+    def get_confirmed_version(self, time: float) -> int:
+        """Returns the newest version that a SQL writer had been told of at `time`."""
+        return self.commit_versions[bisect_left(self.commit_times, time)]
+
+    def get_version_range(self, writes: list[dict], count: int) -> tuple[int, float]:
+        """Returns the first and the last version that have exactly the first `count` of `writes`."""
+        return (next((self.versions[own["operation"]] for own in reversed(writes[:count]) if own["operation"] in self.versions), 0),
+                next((self.versions[own["operation"]] - 1 for own in writes[count:] if own["operation"] in self.versions), len(self.journal)))
+
+    def check_verdicts(self) -> None:
+        saved_operations = {own["operation"] for writes in self.device_writes.values() for own in writes}
+        for operation, count in Counter(self.journal).items():
+            self.record_check("applied_once", count == 1 and (operation in saved_operations or self.writes[operation]["kind"] == "office_write"), operation)
+        for own in self.list_records("office_commit"):
+            if own["operation"] in self.writes:
+                self.record_check("sql_commit_kept", own["operation"] in self.versions, own)
+        for writes in self.device_writes.values():
+            self.record_check("write_saved", [own["mutation_id"] for own in writes] == list(range(1, len(writes) + 1)), writes[0]["owner_id"])
+            versions = [self.versions[own["operation"]] for own in writes if own["operation"] in self.versions]
+            self.record_check("device_order", versions == sorted(versions), writes[0]["owner_id"])
+            for index, write in enumerate(writes):
+                report = self.rejections.get(write["operation"])
+                self.record_check("one_verdict", bool(report) != (write["operation"] in self.versions), (write, report))
+                if report:
+                    self.record_check("report_has_arguments", report["args"].items() <= write["args"].items(), report)
+                if report and report["code"] == "dependency_rejected":
+                    self.record_check("dependency_exists", any(own["operation"] in self.rejections and self.report_times.get(
+                        own["operation"], math.inf) > write["time"] - 0.5 for own in writes[:index]), write)
+        for own in self.list_records("final"):
+            self.record_check("no_write_pending", not own["status"]["pending_write_count"], own["status"])
+        self.record_check("old_shard_is_purged", not self.final["leftover_count"], self.final["leftover_count"])
+
+    def iter_reference_statements(self) -> Iterator[str]:
+        yield SCHEMA + SEED_SQL.format(region_id=self.region_id) + REFERENCE_SQL
+        for owner_id, writes in self.device_writes.items():
+            for name, sql in QUERIES.items():
+                yield f"INSERT INTO queries VALUES ({owner_id}, '{name}', {harness.format_literal(format_json_query(bind_parameters(sql, owner_id, {})))})"
+            for index, write in enumerate(writes):
+                code = self.rejections.get(write["operation"], {}).get("code")
+                if code not in (None, "dependency_rejected", "attachment_denied"):
+                    first_version, last_version = self.get_version_range(writes, index)
+                    first_version = max(first_version, self.get_confirmed_version(write["time"]))
+                    yield f"INSERT INTO rejected_writes VALUES ({write['operation']}, {first_version}, {last_version}, {format_write(write)}, '{code}')"
+        yield "SELECT list_changed_results()"
+        for index, operation in enumerate(self.journal):
+            write = self.writes[operation]
+            if write.get("seen_body") is not None:
+                yield f"SELECT jsonb_build_array('replaced', {operation}, body) FROM {write['mutation'].removeprefix('edit_')} WHERE id = {write['args']['id']}"
+            yield f"SELECT jsonb_build_array('verdict', {operation}, run_write({format_write(write)}, true))"
+            yield "SELECT list_changed_results()" + "; VACUUM ANALYZE jobs, tasks, ledgers, queries, rejected_writes" * (index % 100 == 0)
+        yield "SELECT jsonb_build_array('unjustified', operation, first_version, last_version) FROM rejected_writes"
+        for table in TABLES:
+            yield f"SELECT jsonb_build_array('table', '{table}', ({format_table_query(table, self.region_id)}))"
+
+    def run_reference(self, database: harness.Postgres) -> list[list]:
+        sql = "SET client_min_messages = error; DROP SCHEMA public CASCADE; CREATE SCHEMA public;" + ";\n".join(self.iter_reference_statements())
+        return [json.loads(line) for line in database.run_sql(sql).splitlines()]
+
+    def check_reference(self, lines: list[list]) -> None:
+        self.states = defaultdict(lambda: ([], []))
+        self.counts["rejection_equals_sql"] = sum(own["code"] not in ("dependency_rejected", "attachment_denied") for own in self.rejections.values())
+        for kind, key, *values in lines:
+            if kind == "state":
+                self.states[key, values[0]][0].append(values[1])
+                self.states[key, values[0]][1].append(values[2])
+            elif kind == "replaced":
+                self.record_check("edit_replaces_seen_text", values[0] == self.writes[key]["seen_body"], (self.writes[key], values))
+            elif kind == "verdict":
+                self.record_check("applied_write_equals_sql", values[0] is None, (self.writes[key], values))
+            elif kind == "unjustified":
+                self.record_check("rejection_equals_sql", False, (self.rejections.get(key), values))
+            else:
+                actual, expected = self.final["tables"][key], values[0]
+                self.record_check("table_equals_sql", actual == expected, (key, next((own for own in zip(actual, expected) if own[0] != own[1]), "count")))
+
+    def find_state(self, key: tuple, first_version: int, last_version: float, rows: list[dict], ignored_ids: set) -> int | None:
+        """Returns the first version in the range at which the query has `rows`, apart from those with `ignored_ids`."""
+        versions, states = self.states[key]
+        rows = [row for row in rows if row.get("id") not in ignored_ids]
+        for index in range(bisect_right(versions, first_version) - 1, bisect_right(versions, last_version) * (first_version <= last_version)):
+            if rows == ([row for row in states[index] if row["id"] not in ignored_ids] if ignored_ids else states[index]):
+                return max(versions[index], first_version)
+
+    def check_pending_effects(self, record: dict, pending_writes: list[dict]) -> None:
+        """The last write of each row shows, if the server later applies it."""
+        rows = {row["id"]: row for row in record["message"]["rows"]}
+        for row_id, write in {own["args"]["id"]: own for own in pending_writes}.items():
+            if write["reply_time"] < record["time"] and write["operation"] in self.versions:
+                row, name = rows.get(row_id), write["mutation"]
+                is_shown = not row if name == "delete_job" else name != "create_job" and not row or row and all(
+                    row[column] == value for column, value in write["args"].items() if column in row)
+                self.record_check("pending_write_shows", is_shown, (record["time"], write, row))
+
+    def check_results(self, owner_id: int, writes: list[dict]) -> None:
+        lower_bounds, last_results, write_times = {}, {}, [own["time"] for own in writes]
+        for record in (own for own in self.list_records("event") if own["owner_id"] == owner_id):
+            result = record["message"]
+            self.record_check("no_replay", result["event"] not in ("replay", "rejection_withdrawn"), record)
+            if result["event"] != "result":
+                continue
+            name, status, rows = result["query"], result["status"], result["rows"]
+            last_results[name], summary = result, f"owner {owner_id} at {record['time']:.3f}: {name} {status} {result.get('message', '')}"
+            self.record_check("result_stays", status in ("current", "stale") or status == "loading" and name not in lower_bounds, summary)
+            if status not in ("current", "stale"):
+                continue
+            first_version, last_version = self.get_version_range(writes, result["watermark"])
+            pending_writes = [own for own in writes[result["watermark"]:bisect_right(write_times, record["time"])]
+                              if own["mutation"] in PREDICTED_MUTATIONS[name]]
+            if pending_writes and name not in TABLES:
+                self.record_check("list_not_emptied", rows or not result["is_complete"] or [] in self.states[owner_id, name][1], summary)
+                continue
+            if pending_writes:
+                self.check_pending_effects(record, pending_writes)
+            ignored_ids = {own["args"]["id"] for own in pending_writes}
+            required_time = record["time"] - CURRENT_AGE_MAX_S if status == "current" else (result.get("confirmed_at_ms") or 0) / 1000
+            for check, bound in (("result_is_a_state", 0), ("result_never_moves_back", lower_bounds.get(name, 0)),
+                                 ("result_is_as_new_as_its_status", self.get_confirmed_version(required_time))):
+                first_version = self.find_state((owner_id, name), max(first_version, bound), last_version, rows, ignored_ids)
+                self.record_check(check, first_version is not None, f"{summary} watermark {result['watermark']} bound {bound} {len(pending_writes)} pending {rows}")
+                if first_version is None:
+                    break
+                lower_bounds[name] = max(first_version, lower_bounds.get(name, 0))
+        for name, result in last_results.items():
+            self.record_check("settled", result["status"] == "current" and result["rows"] == self.states[owner_id, name][1][-1], (owner_id, result))
+
+    def check_files(self) -> None:
+        files = {own["hash"]: own for own in self.list_records("file")}
+        for own in self.list_records("download"):
+            if files[own["hash"]]["region_id"] != self.region_id:
+                self.record_check("other_file_is_denied", own["digest"] is None, own)
+            elif own["is_required"] or own["digest"]:
+                self.record_check("file_is_kept", own["digest"] == files[own["hash"]]["digest"], own)
+        for row in self.final["tables"]["photos"]:
+            self.record_check("row_names_own_file", files[row["hash"]]["region_id"] == self.region_id, row)
+        for operation, report in self.rejections.items():
+            if report["code"] == "attachment_denied":
+                self.record_check("own_file_is_accepted", files[report["args"]["hash"]]["region_id"] != self.region_id, operation)
+
+    def check_region(self, reference_lines: list[list]) -> None:
+        self.check_verdicts()
+        self.check_reference(reference_lines)
+        for owner_id, writes in self.device_writes.items():
+            self.check_results(owner_id, writes)
+        self.check_files()
+
+
+def check_planted_faults(checker: RegionChecker, database: harness.Postgres, reference_lines: list[list]) -> bool:
+    """Returns whether each planted fault has added a violation of the check that it is named after."""
+    is_detected = True
+    for name, (plant_fault, needs_reference) in PLANTED_FAULTS.items():
+        records = copy.deepcopy([own for own in checker.records if own.get("owner_id", 10) // 10 == checker.region_id])
+        plant_fault(records)
+        planted = RegionChecker(checker.region_id, records)
+        planted.check_region(planted.run_reference(database) if needs_reference else reference_lines)
+        count = sum(own[0] == name for own in planted.violations) - sum(own[0] == name for own in checker.violations)
+        print(f"planted {name}: {count} more violations", flush=True)
+        is_detected &= count > 0
+    return is_detected
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--plant-faults", action="store_true", help="also changes the record of region 1, and requires a violation for each change")
+    options = parser.parse_args()
+    records = [json.loads(line) for line in (options.output_directory / "record.jsonl").read_text().splitlines()]
+    faults = [own["text"] for own in records if own["kind"] == "fault"]
+    counts, codes = Counter(), Counter()
+    violations = [("no_process_fails", text) for text in faults if text.startswith(("unexpected", "recorder_error"))]
+    for transaction in (own for record in records if record["kind"] == "shared_transactions" for own in record["transactions"]):
+        counts["only_declared_triggers_share"] += transaction["count"]
+        violations += [] if transaction["is_declared"] else [("only_declared_triggers_share", str(transaction))]
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
+        Path(directory).chmod(0o755)
+        database = harness.Postgres(stack, Path(directory) / "postgres")
+        database.initialize()
+        database.start(fsync="off", jit="off")
+        for region_id in REGION_IDS:
+            checker = RegionChecker(region_id, records)
+            reference_lines = checker.run_reference(database)
+            checker.check_region(reference_lines)
+            counts += checker.counts
+            violations += checker.violations
+            codes.update(own["code"] for own in checker.rejections.values())
+            if options.plant_faults and region_id == 1 and not check_planted_faults(checker, database, reference_lines):
+                violations.append(("planted_fault_is_detected", "see above"))
+    print("faults:", dict(sorted(Counter(text.split()[0] for text in faults).items())), "\nrejections:", dict(codes), "\nchecks:", dict(counts))
+    for name, count in Counter(name for name, _ in violations).items():
+        print(f"VIOLATED {name} {count} times:", next(detail for own, detail in violations if own == name))
+    (options.output_directory / "violations.txt").write_text("".join(f"{name} {detail}\n" for name, detail in violations))
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

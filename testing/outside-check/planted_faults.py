@@ -1,0 +1,78 @@
+"""Changes to the record of region 1, which show that the checker can fail."""
+
+from collections.abc import Callable
+
+
+def find_record(records: list[dict], kind: str, **fields: object) -> dict:
+    return next(own for own in records if own["kind"] == kind and fields.items() <= own.items())
+
+
+def get_table(records: list[dict], table: str) -> list[dict]:
+    return find_record(records, "tables", region_id=1)["tables"][table]
+
+
+def list_results(records: list[dict], query: str) -> list[dict]:
+    return [own["message"] for own in records if own["kind"] == "event" and own["owner_id"] == 10
+            and own["message"].get("query") == query and own["message"]["status"] == "current"]
+
+
+def list_applied_rows(records: list[dict], kind: str) -> list[dict]:
+    operations = {own["args"]["operation"] for own in records if own["kind"] == kind and own["owner_id"] == 10}
+    return [row for row in get_table(records, "journal") if row["operation"] in operations]
+
+
+def swap_writes(records: list[dict]) -> None:
+    first, second = list_applied_rows(records, "write")[:2]
+    first["operation"], second["operation"] = second["operation"], first["operation"]
+
+
+def lose_sql_commit(records: list[dict]) -> None:
+    operations = {own["operation"] for own in records if own["kind"] == "office_commit"}
+    get_table(records, "journal").remove(next(row for row in list_applied_rows(records, "office_write") if row["operation"] in operations))
+
+
+def overwrite_unseen_text(records: list[dict]) -> None:
+    for own in records:
+        if own.get("seen_body"):
+            own["seen_body"] = "an earlier text"
+
+
+def hide_pending_writes(records: list[dict]) -> None:
+    for result in list_results(records, "jobs"):
+        for mark in result["pending_rows"]:
+            result["rows"][mark["index"]]["priority"] = -1
+
+
+def repeat_old_result(records: list[dict]) -> None:
+    results = list_results(records, "totals")
+    results[-1].update(results[0])
+
+
+def delay_results(records: list[dict]) -> None:
+    for own in records:
+        if own["kind"] == "event" and own["message"].get("query") == "totals":
+            own["time"] += 10
+
+
+def leak_file(records: list[dict]) -> None:
+    other = next(own for own in records if own["kind"] == "file" and own["region_id"] != 1)
+    find_record(records, "download").update(hash=other["hash"], digest=other["digest"])
+
+
+# By the check that must fail: the change, and whether the reference database must run again.
+PLANTED_FAULTS: dict[str, tuple[Callable[[list[dict]], object], bool]] = {
+    "applied_once": (lambda records: get_table(records, "journal").append(list_applied_rows(records, "write")[-1]), False),
+    "one_verdict": (lambda records: get_table(records, "journal").remove(list_applied_rows(records, "write")[-1]), False),
+    "device_order": (swap_writes, False),
+    "sql_commit_kept": (lose_sql_commit, False),
+    "rejection_equals_sql": (lambda records: find_record(records, "final", owner_id=10)["rejections"][0].update(code="40001"), True),
+    "table_equals_sql": (lambda records: get_table(records, "visits")[-1].update(call_count=2), False),
+    "edit_replaces_seen_text": (overwrite_unseen_text, False),
+    "result_is_a_state": (lambda records: list_results(records, "top_jobs")[0].update(rows=[]), False),
+    "result_never_moves_back": (repeat_old_result, False),
+    "result_is_as_new_as_its_status": (delay_results, False),
+    "pending_write_shows": (hide_pending_writes, False),
+    "settled": (lambda records: list_results(records, "jobs")[-1]["rows"].pop(), False),
+    "file_is_kept": (lambda records: find_record(records, "download", is_required=True).update(digest=None), False),
+    "other_file_is_denied": (leak_file, False),
+}

@@ -1,0 +1,293 @@
+"""Records what devices and SQL writers send and get back while nodes, databases and links fail and shard keys move."""
+
+import argparse
+import hashlib
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import TextIO
+
+import harness
+from application import (
+    OFFICE_STATEMENTS,
+    QUERIES,
+    REEXECUTED_QUERIES,
+    REGION_IDS,
+    TABLES,
+    TEXT_TABLES,
+    format_json_query,
+    format_table_query,
+    format_write,
+)
+from faults import Shard, get_shards_command, move_key
+
+OWNER_IDS = [region_id * 10 + index for region_id in REGION_IDS for index in (0, 1)]
+LAST_RELEASE_OWNER_ID = 11
+JOB_WEIGHTS = {"create_job": 3, "set_status": 6, "set_priority": 5, "set_slot": 2, "add_quantity": 4, "divide_quantity": 1, "delete_job": 1,
+               "create_task": 2, "create_visit": 2}
+stop_event, record_lock, operations = threading.Event(), threading.Lock(), itertools.count(10**6)
+
+
+class Run:
+    def __init__(self, stack: ExitStack, options: argparse.Namespace, record_file: TextIO) -> None:
+        self.options, self.record_file, self.files = options, record_file, {}
+        harness.create_templates(options.output_directory / "templates")
+        self.shards = [Shard(stack, options.output_directory / f"shard{index}") for index in range(2)]
+        self.shard_indexes = {1: 0, 2: 0, 3: 1}
+        self.writer_shards = {region_id: self.shards[index] for region_id, index in self.shard_indexes.items()}
+        for index, shard in enumerate(self.shards):
+            shard.start_servers([region_id for region_id, own in self.shard_indexes.items() if own == index])
+        for region_id, index in self.shard_indexes.items():
+            harness.run_command(*get_shards_command(self.shards, "assign", region_id, index))
+        for shard in self.shards * 2:
+            shard.add_node([own.url for own in self.shards], options.limits)
+
+    def write_record(self, kind: str, **fields: object) -> None:
+        with record_lock:
+            print(json.dumps({"time": time.time(), "kind": kind, **fields}, default=str), file=self.record_file, flush=True)
+
+    def log_fault(self, text: str) -> None:
+        self.write_record("fault", text=text)
+
+    def repeat_step(self, run_step: Callable[[random.Random], None], interval_s: float, name: str) -> None:
+        generator = random.Random(f"{self.options.seed} {name}")
+        while interval_s and not stop_event.wait(generator.uniform(0.2, 1.8) * interval_s):
+            try:
+                run_step(generator)
+            except Exception:  # noqa: BLE001
+                self.log_fault(f"recorder_error {name} {traceback.format_exc()[-600:]}")
+
+    def write_in_sql(self, generator: random.Random) -> None:
+        """Writes to the shard that last had the key, and looks for the present one only after an error."""
+        operation = next(operations)
+        write = {"owner_id": generator.choice(OWNER_IDS), "mutation": generator.choices(list(OFFICE_STATEMENTS), [5, 6, 1, 1, 1, 1, 1, 1])[0],
+                 "args": {"operation": operation, "id": operation, "rank": generator.randrange(12), "priority": generator.randrange(100),
+                          "status": generator.choice(["open", "open", "closed"]), "body": f"office {operation}"}}
+        self.write_record("office_write", **write)
+        region_id = write["owner_id"] // 10
+        sql = f"BEGIN; SELECT run_write({format_write(write)}, true); SELECT pg_sleep({generator.choice([0] * 9 + [0.3])}); COMMIT"
+        result = subprocess.run(self.writer_shards[region_id].database.get_psql_command(), input=sql, capture_output=True, text=True, check=False)
+        # A cancelled wait for the standby is only a warning, and its outcome is unknown.
+        if not (result.returncode or result.stderr or result.stdout.strip()):
+            self.write_record("office_commit", operation=operation)
+            return
+        for shard in self.shards:
+            with suppress(AssertionError):
+                if shard.run_sql(f"SELECT 1 FROM muster.shard_keys WHERE shard_key = '{region_id}' AND NOT is_fenced"):
+                    self.writer_shards[region_id] = shard
+
+    def move_random_key(self, generator: random.Random) -> None:
+        region_id = generator.choice(REGION_IDS)
+        self.shard_indexes[region_id] ^= 1
+        move_key(self.shards, region_id, self.shard_indexes[region_id], generator, self.log_fault, stop_event)
+
+    def run_load(self) -> None:
+        options = self.options
+        devices = [RecordedDevice(self, owner_id) for owner_id in OWNER_IDS]
+        steps = [(device.run_step, options.write_interval_s) for device in devices] + [(self.write_in_sql, 0.4)] * 3 + [
+            (lambda generator: generator.choice(self.shards).inject_node_fault(generator, self.log_fault), options.node_fault_interval_s),
+            (lambda generator: generator.choice(self.shards).inject_database_fault(generator, self.log_fault), options.database_fault_interval_s),
+            (self.move_random_key, options.move_interval_s)]
+        threads = [threading.Thread(target=self.repeat_step, args=(*step, str(index)), daemon=True) for index, step in enumerate(steps)]
+        for thread in threads:
+            thread.start()
+        time.sleep(options.duration_s)
+        stop_event.set()
+        for thread in threads:
+            thread.join()
+        for shard in self.shards:
+            shard.run_sql("DELETE FROM outages")
+            for node in shard.nodes:
+                harness.wait_until(node.is_ready, f"{node.directory.name} is ready")
+        quiet_time = time.time()
+        is_settled = harness.poll_until(lambda: all(device.is_settled(quiet_time) for device in devices), harness.SETTLE_TIMEOUT_S)
+        print(f"is_settled={is_settled} after {time.time() - quiet_time:.1f} s", flush=True)
+        for device in devices:
+            self.write_record("final", owner_id=device.owner_id, status=device.get_status(), rejections=device.get_rejections())
+        harness.poll_until(lambda: not any(device.get_status().get("pending_upload_count") for device in devices), 60)
+        for device in devices:
+            device.stop()
+        for shard in self.shards:
+            sql = format_json_query("SELECT bool_and(is_declared) AS is_declared, count(*) FROM calls GROUP BY transaction_id HAVING count(*) > 1")
+            self.write_record("shared_transactions", transactions=json.loads(shard.run_sql(sql)))
+        for region_id in REGION_IDS:
+            copies = [{table: json.loads(shard.run_sql(format_table_query(table, region_id))) for table in TABLES} for shard in self.shards]
+            tables = copies.pop(self.shard_indexes[region_id])
+            self.write_record("tables", region_id=region_id, tables=tables, leftover_count=sum(map(len, copies[0].values())))
+            self.download_files(region_id, [row["hash"] for row in tables["photos"]])
+
+    def download_files(self, region_id: int, hashes: list[str]) -> None:
+        """Reads the files with a new device of the region."""
+        device = RecordedDevice(self, region_id * 10 + 2, ["photos"])
+        for own in hashes:
+            device.send_request("download_attachment", hash=own)
+        harness.poll_until(lambda: all(device.get_attachment_state(own) not in ("absent", "downloading") for own in hashes), 60)
+        for own in hashes:
+            device.read_file(own, is_required=True)
+        device.stop()
+
+
+class EventRecorder:
+    def __init__(self, run: Run, owner_id: int) -> None:
+        self.run, self.owner_id = run, owner_id
+
+    def append(self, event: dict) -> None:
+        self.run.write_record("event", owner_id=self.owner_id, message=event)
+
+
+class RecordedDevice(harness.Device):
+    def __init__(self, run: Run, owner_id: int, queries: list[str] | None = None) -> None:
+        shard = run.shards[0]
+        token = shard.create_token(owner_id, extra_claims=("--claim", f"region_id={owner_id // 10}"))
+        super().__init__(shard, owner_id, token, ("--url", *(node.url for node in run.shards[1].nodes)))
+        self.run, self.events, self.is_last_release = run, EventRecorder(run, owner_id), owner_id == LAST_RELEASE_OWNER_ID
+        self.subscriptions = {name: {} for name in queries or QUERIES if not (self.is_last_release and name in REEXECUTED_QUERIES)}
+        self.start()
+        for name in self.subscriptions:
+            self.wait_for_status(name, "current")
+
+    def get_command(self) -> list:
+        command = super().get_command()
+        return [os.environ["MUSTER_LAST_RELEASE"], *command[1:]] if self.is_last_release else command
+
+    def is_settled(self, quiet_time: float) -> bool:
+        """A device of 0.3.0 has no `confirmed_at_ms`, but a current result is at most 5 s behind."""
+        status = self.get_status()
+        confirmed_time = time.time() - 5 if self.is_last_release else (status["confirmed_at_ms"] or 0) / 1000
+        return not status["pending_write_count"] and confirmed_time > quiet_time and all(own["status"] == "current" for own in self.last_results.values())
+
+    def send_write(self, mutation: str, arguments: dict, seen_body: str | None = None, kill_delay_s: float | None = None) -> None:
+        arguments = {"operation": next(operations), **arguments}
+        previous_id = None if kill_delay_s is None else self.get_status()["last_mutation_id"]
+        self.run.write_record("write", owner_id=self.owner_id, mutation=mutation, args=arguments, seen_body=seen_body)
+        if kill_delay_s is None:
+            reply = self.try_request("mutate", mutation=mutation, args=arguments)
+        else:
+            print(json.dumps({"id": 1, "op": "mutate", "mutation": mutation, "args": arguments}), file=self.process.stdin, flush=True)
+            time.sleep(kill_delay_s)
+            self.run.log_fault(f"device_kill {self.owner_id}")
+            self.stop()
+            was_answered = "mutation_id" in self.replies.get()
+            self.start()
+            last_id = self.get_status()["last_mutation_id"]
+            reply = {"mutation_id": last_id} if was_answered or last_id > previous_id else {"error": {"code": "killed"}}
+        self.run.write_record("reply", owner_id=self.owner_id, operation=arguments["operation"], message=reply)
+
+    def write_job(self, generator: random.Random, name: str | None = None, kill_delay_s: float | None = None) -> None:
+        name = name or generator.choices(list(JOB_WEIGHTS), JOB_WEIGHTS.values())[0]
+        rows = self.get_rows(generator.choice(["jobs", "jobs", "top_jobs"])) or self.get_rows("jobs")
+        job, new_id = generator.choice(rows[-4:] if generator.random() < 0.3 else rows), next(operations)
+        arguments = {
+            "create_job": {"id": new_id, "priority": generator.randrange(100)},
+            "set_status": {"status": generator.choice(["open", "open", "closed"])},
+            "set_priority": {"priority": generator.randrange(100)},
+            "set_slot": {"slot": generator.randrange(60)},
+            "add_quantity": {"amount": generator.choice([-6, -2, 1, 2, 3, 4, 2**31 - 1])},
+            "divide_quantity": {"amount": generator.randrange(4)},
+            "delete_job": {},
+            "create_task": {"id": new_id, "job_id": job["id"], "minutes": generator.randrange(50)},
+            "create_visit": {"id": new_id, "minutes": generator.randrange(10, 20)},
+        }[name]
+        self.send_write(name, {"id": job["id"], **arguments}, kill_delay_s=kill_delay_s)
+
+    def edit_text(self, generator: random.Random, table: str) -> None:
+        """Makes successive edits of one row, each of which expects the revision that the previous one produces."""
+        row = generator.choice(self.get_rows(table))
+        if any(own["mutation"] == f"edit_{table}" for own in self.send_request("get_pending_writes")["writes"]) or self.last_results[table]["pending_rows"]:
+            return
+        seen_body = row["body"]
+        for index in range(generator.randint(1, 4)):
+            body = f"device {next(operations)}" if generator.random() < 0.85 else ""
+            self.send_write(f"edit_{table}", {"id": row["id"], "seen": row["revision"] + index, "body": body}, seen_body)
+            seen_body = body
+
+    def write_backlog(self, generator: random.Random) -> None:
+        self.set_online(False)
+        name = generator.choice([None, None, "set_status", "add_quantity"])
+        # A device of 0.3.0 is not protected where a function or a trigger has the guard.
+        tables = ["notes"] if self.is_last_release else generator.sample(TEXT_TABLES, generator.randint(0, 3))
+        steps = [lambda: self.write_job(generator, name)] * generator.choice([0, 5, 20, 60])
+        steps += [lambda table=table: self.edit_text(generator, table) for table in tables]
+        for run_step in generator.sample(steps, len(steps)):
+            run_step()
+        stop_event.wait(generator.choice([0.5, 2, 5]))
+        self.set_online(True)
+
+    def add_photo(self, generator: random.Random) -> None:
+        content, path = generator.randbytes(generator.choice([20, 262144, 700000])), Path(f"{self.store_path}.file")
+        path.write_bytes(content)
+        own = self.send_request("add_attachment", path=str(path))["attachment"]["hash"]
+        self.run.files[own] = self.owner_id // 10
+        self.run.write_record("file", hash=own, region_id=self.owner_id // 10, digest=hashlib.sha256(content).hexdigest())
+        self.send_write("create_photo", {"id": next(operations), "hash": own}, kill_delay_s=generator.choice([None, None, None, 0.1]))
+
+    def get_attachment_state(self, attachment_hash: str) -> str:
+        return self.send_request("get_attachment_status", hash=attachment_hash)["attachment"]["state"]
+
+    def read_file(self, attachment_hash: str, is_required: bool = False) -> None:
+        path = Path(f"{self.store_path}.file")
+        reply = self.try_request("read_attachment", hash=attachment_hash, path=str(path))
+        self.run.write_record("download", owner_id=self.owner_id, hash=attachment_hash, is_required=is_required,
+                              state=self.get_attachment_state(attachment_hash),
+                              digest=hashlib.sha256(path.read_bytes()).hexdigest() if reply.get("ok") else None)
+
+    def request_file(self, generator: random.Random) -> None:
+        """Asks for a file of any region, and tries to name it in a write."""
+        own = generator.choice(list(self.run.files))
+        self.send_request("download_attachment", hash=own)
+        harness.poll_until(lambda: self.get_attachment_state(own) not in ("absent", "downloading"), 1)
+        self.read_file(own)
+        if generator.random() < 0.4:
+            self.send_write("create_photo", {"id": next(operations), "hash": own})
+
+    def run_step(self, generator: random.Random) -> None:
+        if self.process.poll() is not None:
+            self.run.log_fault(f"unexpected_exit {self.owner_id} {self.process.returncode}")
+            self.restart()
+        sample = generator.random()
+        if sample < 0.09:
+            self.write_backlog(generator)
+        elif sample < 0.12:
+            self.write_job(generator, kill_delay_s=generator.uniform(0, 0.02))
+        elif sample < 0.18 and not self.is_last_release:
+            self.add_photo(generator)
+        elif sample < 0.24 and self.run.files and not self.is_last_release:
+            self.request_file(generator)
+        elif sample < 0.7:
+            self.write_job(generator)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="An interval of 0 turns that activity off.")
+    parser.add_argument("output_directory", type=lambda text: Path(text).resolve())
+    parser.add_argument("--limits", type=json.loads, default={}, help="the nodes' [limits], as a JSON object")
+    for name, default in {"seed": 1, "duration-s": 90.0, "write-interval-s": 0.6, "node-fault-interval-s": 4.0,
+                          "database-fault-interval-s": 7.0, "move-interval-s": 8.0}.items():
+        parser.add_argument(f"--{name}", type=type(default), default=default)
+    options = parser.parse_args()
+    directory = options.output_directory
+    directory.mkdir(parents=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        with open(directory / "record.jsonl", "w") as record_file, ExitStack() as stack:
+            Run(stack, options, record_file).run_load()
+    finally:
+        for path in [directory / "templates", *directory.glob("shard*/postgres*")]:
+            with suppress(FileNotFoundError):
+                shutil.copy(path / "server.log", path.parent / f"log-of-{path.name}")
+            shutil.rmtree(path)
+
+
+if __name__ == "__main__":
+    main()
