@@ -37,7 +37,7 @@ BEGIN
           AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, pg_class.oid, 'e'))
           AND EXISTS (SELECT FROM targets WHERE action = 'Call' OR NOT muster.is_plain_table(id) OR EXISTS (
               SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE tgrelid = id
-              AND NOT muster.is_checking_trigger(tgisinternal, proname) AND tgfoid <> 'muster.record_deletion'::regproc))
+              AND NOT muster.is_checking_trigger(tgisinternal, proname) AND pronamespace <> 'muster'::regnamespace))
         UNION SELECT inhrelid FROM members JOIN pg_inherits ON inhparent = id)
     SELECT ancestor_id, array_agg(DISTINCT attname) FILTER (WHERE attname IS NOT NULL)
     FROM members, muster.list_natural_key_columns(id) AS names, muster.list_ancestors(id) AS ancestor_id

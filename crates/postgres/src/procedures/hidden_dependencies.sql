@@ -22,7 +22,7 @@ BEGIN
     RETURN EXISTS (SELECT FROM pg_class WHERE oid = ANY (table_ids) AND relhasrules) OR EXISTS (
         SELECT FROM pg_trigger JOIN pg_proc AS p ON p.oid = tgfoid
         WHERE tgrelid = ANY (table_ids) AND tgtype & events <> 0 AND NOT muster.is_checking_trigger(tgisinternal, proname)
-          AND tgfoid <> 'muster.record_deletion'::regproc AND (provolatile = 'v' OR NOT is_volatile_only));
+          AND pronamespace <> 'muster'::regnamespace AND (provolatile = 'v' OR NOT is_volatile_only));
 END $$;
 
 -- Whether the statement with `binding` calls a function of the application that can read a table and takes an argument,

@@ -91,10 +91,10 @@ CREATE OR REPLACE FUNCTION muster.get_events(statement jsonb) RETURNS integer LA
 RETURN CASE statement ->> 'action' WHEN 'Delete' THEN 8 WHEN 'Update' THEN 16
        ELSE CASE statement -> 'updated' WHEN '[]' THEN 4 ELSE 4 | 16 END END;
 
--- A cascade is none, because it reaches the triggers of other tables. The trigger of a shard key's move changes nothing that a write can read.
+-- A cascade is none, because it reaches the triggers of other tables.
 CREATE OR REPLACE FUNCTION muster.is_checking_trigger(is_internal boolean, function_name name) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN is_internal AND function_name = ANY ('{RI_FKey_check_ins, RI_FKey_check_upd, RI_FKey_noaction_del, RI_FKey_noaction_upd,
-    RI_FKey_restrict_del, RI_FKey_restrict_upd, unique_key_recheck}') OR function_name ~ '^record_move_[0-9a-f]{16}_[0-9]+$';
+    RI_FKey_restrict_del, RI_FKey_restrict_upd, unique_key_recheck}');
 
 CREATE OR REPLACE FUNCTION muster.is_plain_table(table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
