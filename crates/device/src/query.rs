@@ -60,15 +60,15 @@ pub(crate) struct Query {
     pub subscription: Option<Subscription>,
     pub window_size: WindowSize,
     /// `Some` once a node has served the target's plan as a large set.
-    pub working_set: Option<WorkingSet>,
+    pub working_set: Option<Box<WorkingSet>>,
     /// It is a part that has exceeded the limits of a list, so its subscriptions ask for a large set.
     pub requests_set: bool,
     /// The last reported progress of `working_set`.
     pub reported_percent: Option<u64>,
     /// `Some` if the target is a derived query, which has no membership or subscription.
-    pub derived: Option<Derived>,
+    pub derived: Option<Box<Derived>>,
     /// `Some` if the catalog composes the query, which then has no target.
-    pub composed: Option<Composed>,
+    pub composed: Option<Box<Composed>>,
     /// The node and this device disagreed, so the next subscription asks for the whole membership.
     pub needs_replacement: bool,
     pub failure_count: u32,
@@ -252,7 +252,7 @@ impl Query {
 
     /// `None` if its own membership is shown in place of the composed rows.
     pub fn get_shown_composed(&self) -> Option<&Composed> {
-        self.composed.as_ref().filter(|_| self.confirmed.is_none())
+        self.composed.as_deref().filter(|_| self.confirmed.is_none())
     }
 
     /// Whether a node sends it a large set.
@@ -285,7 +285,7 @@ impl Query {
     /// Forgets everything about the subscription, and returns it.
     pub fn take_subscription(&mut self) -> Option<Subscription> {
         (self.is_current, self.is_moving, self.current_until) = (false, false, None);
-        self.working_set.iter_mut().for_each(WorkingSet::stop_reconciliation);
+        self.working_set.iter_mut().for_each(|set| set.stop_reconciliation());
         self.subscription.take()
     }
 

@@ -93,10 +93,20 @@ fn main() {
                 }
             },
         );
-        let checkpoint =
-            Checkpoint { ordinal, updates: updates.collect(), ..Checkpoint::default() };
-        measure("checkpoint of one entry", &mut || {
+        // Each of the last checkpoints rejects the next write.
+        let watermark = u64::saturating_sub(ordinal, 80);
+        let rejected_ids = (1..=watermark).collect();
+        let mut checkpoint =
+            Checkpoint { ordinal, watermark, rejected_ids, updates: updates.collect() };
+        let link_ordinals = checkpoint.updates.iter().map(|update| (update.query, 1)).collect();
+        let name = if watermark > 0 { "checkpoint, rejection" } else { "checkpoint of one entry" };
+        measure(name, &mut || {
             let overlay = &mut wicklow.device.overlay;
+            while let held_ids @ [_, ..] =
+                &overlay.list_held_queries(checkpoint.clone(), &link_ordinals).unwrap()[..]
+            {
+                checkpoint.updates.retain(|update| !held_ids.contains(&update.query));
+            }
             let prepared = overlay.prepare_checkpoint(checkpoint.clone()).unwrap();
             overlay.apply_checkpoint(prepared);
             overlay.take_changed_results();

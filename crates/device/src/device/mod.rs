@@ -118,6 +118,10 @@ impl Device {
         if config.faults.skips_confirmed_wal {
             confirmed.disable_wal()?;
         }
+        #[cfg(feature = "simulator")]
+        if config.faults.is_light() {
+            queue.shrink_cache()?;
+        }
         let node_urls = confirmed.load_node_urls(dialer.get_configured_urls());
         dialer.prefer_urls(node_urls.unwrap_or_default());
         // A catalog that this build cannot read is downloaded again.

@@ -21,7 +21,7 @@ impl Queries {
             {
                 new.rows = old.rows.clone();
             }
-            self.get_query(id).composed = composed;
+            self.get_query(id).composed = composed.map(Box::new);
         });
         self.release_parts(previous);
         composed
@@ -56,7 +56,7 @@ impl Queries {
         composed.map(Some).inspect_err(|_| self.release_dependents(part_ids))
     }
 
-    pub(super) fn release_parts(&mut self, composed: Option<Composed>) {
+    pub(super) fn release_parts(&mut self, composed: Option<Box<Composed>>) {
         self.release_dependents(composed.into_iter().flat_map(|composed| composed.part_ids));
     }
 

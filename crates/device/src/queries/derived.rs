@@ -22,8 +22,9 @@ impl Queries {
     /// If the target of query `id` is derived, subscribes to its parent in place of an earlier one.
     pub fn attach_parent(&mut self, log: &mut WriteLog, id: QueryId) -> Result<(), Error> {
         let previous = self.get_query(id).derived.take();
-        let attached =
-            self.create_derived(log, id).map(|derived| self.get_query(id).derived = derived);
+        let attached = self
+            .create_derived(log, id)
+            .map(|derived| self.get_query(id).derived = derived.map(Box::new));
         self.release_parent(previous);
         attached?;
         self.advance_scan_at_once(log, id, IMMEDIATE_PAGE_COUNT);
@@ -135,7 +136,7 @@ impl Queries {
         }
     }
 
-    pub fn release_parent(&mut self, derived: Option<Derived>) {
+    pub fn release_parent(&mut self, derived: Option<Box<Derived>>) {
         self.release_dependents(derived.map(|own| own.parent_id));
     }
 
@@ -239,8 +240,10 @@ impl Queries {
     }
 
     fn list_derived_queries(&self, is_selected: impl Fn(&Derived) -> bool) -> Vec<QueryId> {
-        let selected =
-            self.by_id.iter().filter(|(_, query)| query.derived.as_ref().is_some_and(&is_selected));
+        let selected = self
+            .by_id
+            .iter()
+            .filter(|(_, query)| query.derived.as_deref().is_some_and(&is_selected));
         selected.map(|(&id, _)| id).collect()
     }
 }

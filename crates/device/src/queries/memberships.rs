@@ -78,7 +78,7 @@ impl Queries {
                 (SetFormat::new(&target.plan, faults), stored.working_pages.clone());
             let mut set = WorkingSet::new(stored.id, format, pages, stored.working_digest);
             set.manifest_base = stored.manifest_base;
-            set
+            Box::new(set)
         });
     }
 

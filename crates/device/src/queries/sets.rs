@@ -227,7 +227,7 @@ impl Queries {
             let record = self.store.load_set(&query.key)?.ok_or(SetError::Mismatch)?;
             let format = SetFormat::new(&target.plan, self.faults);
             query.working_set =
-                Some(WorkingSet::new(record.id, format, record.working_pages, None));
+                Some(Box::new(WorkingSet::new(record.id, format, record.working_pages, None)));
             !has_source_set
         };
         let set = query.working_set.as_mut().ok_or(SetError::Mismatch)?;
@@ -278,7 +278,7 @@ impl Queries {
             }));
         for (id, query) in &mut self.by_id {
             let query_id = *composed_ids.get(id).unwrap_or(id);
-            let progress = query.working_set.as_ref().and_then(WorkingSet::get_download_progress);
+            let progress = query.working_set.as_deref().and_then(WorkingSet::get_download_progress);
             let percent = progress
                 .map(|progress| progress.stored_row_count * 100 / progress.row_count.max(1));
             if let Some(progress) = progress.filter(|_| percent != query.reported_percent) {

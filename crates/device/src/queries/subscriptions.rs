@@ -8,7 +8,6 @@ use muster_protocol::{ClientMessage, ErrorCode, SubscriptionId, WireError};
 use super::{Effect, Queries};
 use crate::binding::Binding;
 use crate::query::{Query, Subscription, create_query_key};
-use crate::sets::WorkingSet;
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, QUERY_COUNT_MAX, QueryId, Response};
 
@@ -259,7 +258,7 @@ impl Queries {
             connection.query_ids.insert(id, query_id);
             size += arguments.len();
             let set = query.working_set.as_ref();
-            let digest = set.map_or(base.map(|(digest, _)| digest), WorkingSet::get_digest);
+            let digest = set.map_or(base.map(|(digest, _)| digest), |set| set.get_digest());
             subscriptions.push(muster_protocol::Subscription {
                 id,
                 definition: query.window_size.get_definition_id(&target.plan),
@@ -293,7 +292,7 @@ impl Queries {
     /// The node's change does not fit the membership, which is shown until a whole one arrives.
     pub fn restart_subscription(&mut self, id: QueryId) {
         self.end_subscription(id);
-        self.get_query(id).working_set.iter_mut().for_each(WorkingSet::forget_digest);
+        self.get_query(id).working_set.iter_mut().for_each(|set| set.forget_digest());
         if std::mem::replace(&mut self.get_query(id).needs_replacement, true) {
             self.get_query(id).error =
                 Some("the node sent a membership that does not match its digest".into());

@@ -178,7 +178,7 @@ impl Queries {
 
     fn can_inherit_written_rows(&self, id: QueryId) -> bool {
         let (sources, target_ids) = self.export_written_rows(id);
-        let derived = self.by_id[&id].derived.as_ref().and_then(Derived::find_evaluator);
+        let derived = self.by_id[&id].derived.as_deref().and_then(Derived::find_evaluator);
         self.overlay.can_import_shown_rows(&target_ids, derived, &sources)
     }
 
@@ -318,12 +318,12 @@ impl Queries {
             Definition::Derived { plan, parent } => {
                 let binding = Binding::from_arguments(plan, &earlier.arguments, &self.claims).ok();
                 earlier.derived = binding.map(|own| {
-                    self.load_derived(log, &earlier, own, (input_ids[0], parent.clone()))
+                    Box::new(self.load_derived(log, &earlier, own, (input_ids[0], parent.clone())))
                 });
             }
             Definition::Composed { plan, .. } => {
                 earlier.composed =
-                    Composed::new(plan, &earlier.arguments, &inputs, &input_ids).ok();
+                    Composed::new(plan, &earlier.arguments, &inputs, &input_ids).ok().map(Box::new);
             }
         }
         // If a successor of its parent lacks a column, the store may still have the parent itself.

@@ -47,6 +47,12 @@ impl Queue {
         let _ = self.truncate_log();
     }
 
+    /// A write appends to a few b-trees, so a light device reads little again.
+    #[cfg(feature = "simulator")]
+    pub fn shrink_cache(&self) -> Result<(), Error> {
+        Ok(self.connection.pragma_update(None, "cache_size", 8)?)
+    }
+
     /// See [`truncate_wal`].
     pub fn truncate_log(&self) -> Result<bool, Error> {
         truncate_wal(&self.connection)
