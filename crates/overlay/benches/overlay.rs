@@ -32,6 +32,9 @@ fn create_wicklow() -> Wicklow {
     }
     (101..=600)
         .for_each(|id| wicklow.put_job(id, json!({"status": "unassigned", "technician_id": null})));
+    // A device asks for larger windows when its writes use up their spare rows.
+    let windows = wicklow.device.queries.values_mut().flat_map(|query| &mut query.window_size);
+    windows.for_each(|size| *size += 200);
     wicklow.synchronize();
     wicklow
 }

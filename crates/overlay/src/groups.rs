@@ -2,15 +2,24 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use muster_plan::{GroupValue, Output, QueryPlan, Value, copy_ranks, encode_row};
 
-use crate::Row;
 use crate::tables::{Key, encode_key, is_unknown};
+use crate::{Row, RowList};
 
 /// The groups of a set of entries. Every method does nothing for a plan without groups.
 #[derive(Clone, Default)]
-pub(crate) struct Groups(HashMap<Key, Group>);
+pub(crate) struct Groups {
+    by_key: HashMap<Key, Group>,
+    /// The number of groups with an unknown value.
+    unknown_count: usize,
+    /// The groups that have changed since [`Self::update_rows`].
+    changed_keys: HashSet<Key>,
+    /// What it has computed for each group, in order and by key.
+    rows: RowList,
+    rows_by_key: HashMap<Key, Arc<Row>>,
+}
 
 #[derive(Clone)]
 struct Group {
@@ -34,6 +43,28 @@ struct Count {
 }
 
 impl Group {
+    /// With `may_lack_entries`, an entry with an unknown value can belong to the group.
+    fn create_row(&self, plan: &QueryPlan, may_lack_entries: bool) -> Option<Arc<Row>> {
+        let Output::Groups { group_fields, columns, order, .. } = &plan.output else { return None };
+        let (mut values, mut predicted_columns) = (Vec::new(), Vec::new());
+        for (index, (column, count)) in columns.iter().zip(&self.counts).enumerate() {
+            values.push(match column.value {
+                GroupValue::Field(field) => {
+                    let index = group_fields.iter().position(|&other| other == field);
+                    index.map_or(Value::Unknown, |index| self.values[index].clone())
+                }
+                _ if may_lack_entries || count.unknown > 0 => Value::Unknown,
+                _ => Value::Int(count.value),
+            });
+            predicted_columns
+                .extend((count.predicted > 0 && !is_unknown(&values[index])).then_some(index));
+        }
+        values.extend_from_slice(&self.ranks);
+        let is_pending = self.pending_count > 0 || may_lack_entries;
+        let row = Row::new(encode_row(&self.values), order, values, columns.len(), is_pending);
+        Some(Arc::new(row.with_predicted_fields(predicted_columns)))
+    }
+
     /// Whether the entries of `other`, which has an unknown value, can belong to this group.
     fn may_include(&self, other: &Group) -> bool {
         let mut pairs = self.values.iter().zip(&other.values);
@@ -56,7 +87,10 @@ impl Groups {
         let fields = row.read_fields();
         let values = group_fields.iter().map(|&field| &fields[field]);
         let key = encode_key(values.clone());
-        let group = self.0.entry(key.clone()).or_insert_with(|| Group {
+        let has_unknown_value = values.clone().any(is_unknown);
+        self.unknown_count += usize::from(has_unknown_value && !self.by_key.contains_key(&key));
+        self.changed_keys.insert(key.clone());
+        let group = self.by_key.entry(key.clone()).or_insert_with(|| Group {
             values: values.cloned().collect(),
             ranks: Vec::new(),
             entry_count: 0,
@@ -82,20 +116,43 @@ impl Groups {
             count.unknown += weight * i64::from(is_unknown(condition));
         }
         if group.entry_count == 0 && group.pending_count == 0 {
-            self.0.remove(&key);
+            self.by_key.remove(&key);
+            self.unknown_count -= usize::from(has_unknown_value);
         }
     }
 
-    pub fn count_groups(&self) -> usize {
-        self.0.values().filter(|group| group.entry_count > 0).count()
+    /// Returns the rows up to the LIMIT, and whether there are more. It computes only the changed groups,
+    /// unless an unknown value can concern any of them.
+    pub fn update_rows(&mut self, plan: &QueryPlan) -> (RowList, bool) {
+        let Output::Groups { group_fields, limit, .. } = &plan.output else {
+            return Default::default();
+        };
+        for key in std::mem::take(&mut self.changed_keys) {
+            let group = self.by_key.get(&key).filter(|group| group.entry_count > 0);
+            let row = group.and_then(|group| group.create_row(plan, false));
+            if row.as_ref() != self.rows_by_key.get(&key) {
+                self.rows_by_key.remove(&key).map(|old| self.rows.remove_row(old.get_sort_key()));
+                row.iter().for_each(|row| self.rows.insert_row(row.clone()));
+                self.rows_by_key.extend(row.map(|row| (key, row)));
+            }
+        }
+        let limit = limit.map_or(usize::MAX, |limit| limit as usize);
+        let rows = match () {
+            _ if self.unknown_count > 0 || group_fields.is_empty() => {
+                self.clone().into_rows(plan).into()
+            }
+            _ if self.rows.len() > limit => self.rows.iter().take(limit).cloned().collect(),
+            _ => self.rows.clone(),
+        };
+        (rows, self.rows.len() > limit)
     }
 
     pub fn into_rows(self, plan: &QueryPlan) -> Vec<Arc<Row>> {
-        let Output::Groups { group_fields, columns, order, limit } = &plan.output else {
+        let Output::Groups { group_fields, columns, limit, .. } = &plan.output else {
             return Vec::new();
         };
         let mut groups: Vec<Group> = self
-            .0
+            .by_key
             .into_values()
             .filter(|group| group.entry_count > 0 || group_fields.is_empty())
             .collect();
@@ -118,27 +175,10 @@ impl Groups {
             .iter()
             .filter(|group| group.values.iter().any(is_unknown) && !has_new_key(group));
         let unknown_groups = Vec::from_iter(unknown_groups.cloned());
-        let create_row = |group: Group| {
-            let may_lack_entries = unknown_groups.iter().any(|other| group.may_include(other));
-            let (mut values, mut predicted_columns) = (Vec::new(), Vec::new());
-            for (index, (column, count)) in columns.iter().zip(&group.counts).enumerate() {
-                values.push(match column.value {
-                    GroupValue::Field(field) => {
-                        let index = group_fields.iter().position(|&other| other == field);
-                        index.map_or(Value::Unknown, |index| group.values[index].clone())
-                    }
-                    _ if may_lack_entries || count.unknown > 0 => Value::Unknown,
-                    _ => Value::Int(count.value),
-                });
-                predicted_columns
-                    .extend((count.predicted > 0 && !is_unknown(&values[index])).then_some(index));
-            }
-            values.extend(group.ranks);
-            let is_pending = group.pending_count > 0 || may_lack_entries;
-            let row = Row::new(encode_row(&group.values), order, values, columns.len(), is_pending);
-            Arc::new(row.with_predicted_fields(predicted_columns))
+        let create_row = |group: &Group| {
+            group.create_row(plan, unknown_groups.iter().any(|other| group.may_include(other)))
         };
-        sort_and_limit(groups.into_iter().map(create_row).collect(), *limit)
+        sort_and_limit(groups.iter().filter_map(create_row).collect(), *limit)
     }
 }
 

@@ -312,10 +312,8 @@ impl DerivedResult {
             has_more_rows: false,
             is_awaiting_confirmation: parent.is_awaiting_confirmation || self.undecided_count > 0,
         };
-        if let Output::Groups { limit, .. } = plan.output {
-            result.rows = self.groups.clone().into_rows(plan).into();
-            result.has_more_rows =
-                limit.is_some_and(|limit| self.groups.count_groups() > limit as usize);
+        if let Output::Groups { .. } = plan.output {
+            (result.rows, result.has_more_rows) = self.groups.update_rows(plan);
         } else if let Some(window) = &mut self.window {
             let is_written = |key: &Key| {
                 let root = self.entries[key].root.as_ref();

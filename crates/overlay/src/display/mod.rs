@@ -534,10 +534,9 @@ impl Display {
                 || !self.unplaced_writes.is_empty()
                 || self.query.is_hashed_table_written(rows.log, members.progress.watermark),
         };
-        if let Output::Groups { limit, .. } = plan.output {
-            result.rows = self.groups.clone().into_rows(plan).into();
-            result.has_more_rows |=
-                limit.is_some_and(|limit| self.groups.count_groups() > limit as usize);
+        if let Output::Groups { .. } = plan.output {
+            let (groups, has_more_groups) = self.groups.update_rows(plan);
+            (result.rows, result.has_more_rows) = (groups, result.has_more_rows || has_more_groups);
         } else if let Some(window) = &mut self.window {
             let advanced_from =
                 self.result.as_ref().filter(|_| has_advanced).map(|result| &result.rows);
