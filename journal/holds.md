@@ -30,8 +30,8 @@ The last design. A missing deduction now costs freshness, so the prover must be 
 **A trial in place of five conditions.** The plan was a test on the staged change alone. It would have had to repeat the
 overlay's reasons for keeping a row: pins, images, windows, and the identities of hashed rows. So the overlay applies the
 change to the memberships, computes a copy of each candidate's result, compares it with the shown one, and undoes the change.
-A candidate is a query with a write after the new watermark that is not a plain list. Its result is computed twice at such a
-checkpoint, and a third time if it is held. A checkpoint that decides the whole backlog has no candidate.
+A candidate is a query with a write after the new watermark that is not a plain list. The checkpoint
+[reuses](device-work.md#a-checkpoint-under-pending-writes) that result, unless a query is held. A checkpoint that decides the whole backlog has no candidate.
 
 **The link position.** Without it, a claim that waits holds each list of a job's children whenever another job is reassigned,
 because each child may have moved to the claimed job. In the model it lowered the held child lists from 2.41% to 0.18%. The

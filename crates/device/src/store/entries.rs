@@ -2,7 +2,7 @@
 //!
 //! The rows that a checkpoint changes are scattered over a list, so each would rewrite a page. A
 //! checkpoint appends them to the log instead. Merging the log writes each page, and each row that
-//! changes often, once (journal/device-cpu.md).
+//! changes often, once (journal/device-work.md).
 
 use std::collections::BTreeMap;
 
