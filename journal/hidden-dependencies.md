@@ -47,6 +47,9 @@ Trials are observations and no proof. They first compared only the number of row
 the values seemed to put every stock trigger in doubt. An outside check then overwrote a page through a trigger with
 `SET body = CASE WHEN revision = NEW.base_revision THEN NEW.body ELSE body END`. The values are now compared, and a column may differ if it differs
 in every one of three or more trials. That keeps a stock level out of doubt, and not a flag such as `is_low` that a trial happens to flip.
+The same check broke that rule within minutes, in three ways: an unassigned column of the statement's own row, an inserted row with only two trials, and a
+stale branch that writes the argument into the text. So the own row counts too, a third value is sought, and text in an updated row may not differ at all.
+That puts a write in doubt whose trigger maintains a search column.
 
 No index leads to those rows, so each trial scans for them from the table's end. That scan first stopped after 1,023 pages, then after 0.5 s, with which
 a pause of the backend rejected a valid write (2 of 3 tries). It now stops after 16,384 pages. That is a size again, but it decides only between a

@@ -52,11 +52,11 @@ EXCEPTION WHEN insufficient_privilege OR data_exception THEN
 END $$;
 
 -- Runs the mutation and rolls it back. Without an error, `written_values` has the result of muster.add_indirect_effect, `counts`
--- the number of changed rows by table, and `updated_ids` the tables with updated rows. `is_invalid` says that `type_name` or a
--- constraint of a target has refused argument `number`.
+-- the number of changed rows by table, and `updated_prefixes` the statements and tables with updated rows.
+-- `is_invalid` says that `type_name` or a constraint of a target has refused argument `number`.
 CREATE OR REPLACE FUNCTION muster.run_guard_trial(
     mutation_id bigint, arguments text[], number integer, type_name text,
-    OUT written_values jsonb, OUT counts jsonb, OUT updated_ids oid[], OUT is_invalid boolean)
+    OUT written_values jsonb, OUT counts jsonb, OUT updated_prefixes text[], OUT is_invalid boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
@@ -70,8 +70,12 @@ BEGIN
     EXECUTE format('SELECT %L::%s', arguments[number], type_name);
     is_invalid := false;
     written_values := muster.read_direct_effect(mutation_id, arguments);
-    SELECT coalesce(jsonb_object_agg(id, written + deleted), '{}'), array_agg(id) FILTER (WHERE written > inserted) INTO counts, updated_ids
-    FROM muster.list_new_changes(old_counts, table_ids);
+    WITH changes AS (SELECT * FROM muster.list_new_changes(old_counts, table_ids))
+    SELECT (SELECT coalesce(jsonb_object_agg(id, written + deleted), '{}') FROM changes), ARRAY(
+        SELECT 'table ' || id FROM changes WHERE written > inserted
+        UNION SELECT 'statement ' || index FROM changes, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index)
+        WHERE written > inserted AND to_regclass(own ->> 'table') IN (id, pg_partition_root(id)))
+    INTO counts, updated_prefixes;
     written_values := muster.add_indirect_effect(written_values, statements, old_counts);
     IF written_values ? 'is_unknown' THEN
         written_values := NULL;
@@ -90,15 +94,32 @@ WHEN OTHERS OR assert_failure THEN
         WHERE relname = failed_table::name AND coalesce(pg_partition_root(oid), oid) = to_regclass(own ->> 'table')));
 END $$;
 
--- Whether a comparison may account for a column that triggers have written in `outcomes`, the trials of different arguments. It has
--- two results, whereas a column that records or adds the argument differs in every trial. Two trials cannot tell those apart, and
--- suffice only for a table outside `updated_ids`, in which nothing is overwritten.
-CREATE OR REPLACE FUNCTION muster.may_show_comparison(outcomes jsonb[], updated_ids oid[]) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN EXISTS (
-    SELECT FROM (SELECT DISTINCT jsonb_object_keys(own) FROM unnest(outcomes) AS own) AS names (name), unnest(outcomes) AS outcome
-    WHERE starts_with(name, 'table ') GROUP BY name
-    HAVING count(DISTINCT coalesce(outcome -> name, 'null')) BETWEEN 2 AND CASE
-        WHEN count(*) = 2 AND split_part(name, ' ', 2) = ANY (updated_ids::text[]) THEN 2 ELSE count(*) - 1 END);
+-- Whether each of `column_values` is a number, a time, a uuid or null.
+CREATE OR REPLACE FUNCTION muster.are_amounts_or_stamps(column_values jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN jsonb_typeof(column_values) = 'array' AND NOT EXISTS (
+        SELECT FROM jsonb_array_elements(column_values) WHERE jsonb_typeof(value) NOT IN ('number', 'null') AND NOT EXISTS (
+            SELECT FROM unnest('{timestamptz, timestamp, uuid}'::text[]) AS name
+            WHERE muster.are_successive_values(array_fill(value #>> '{}', '{3}'), name)));
+END $$;
+
+-- Whether a comparison may account for a column outside `assigned_names` in `outcomes`, the trials of different arguments. It has
+-- two results, whereas an audit row, a total or a clock differs in every trial. In an updated row, only an amount or a stamp may
+-- differ at all. Two trials cannot show the difference, and suffice only for inserted rows, and only if they `are_all`.
+CREATE OR REPLACE FUNCTION muster.may_show_comparison(outcomes jsonb[], assigned_names text[], updated_prefixes text[], are_all boolean)
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM (SELECT jsonb_object_keys(own) FROM unnest(outcomes) AS own EXCEPT SELECT unnest(assigned_names)) AS names (name),
+        LATERAL (SELECT array_agg(DISTINCT coalesce(own -> name, 'null')) FROM unnest(outcomes) AS own) AS found (column_values)
+        WHERE CASE
+            WHEN cardinality(column_values) = 1 THEN false
+            WHEN cardinality(column_values) < cardinality(outcomes) THEN true
+            WHEN split_part(name, ' ', 1) || ' ' || split_part(name, ' ', 2) <> ALL (updated_prefixes) THEN cardinality(outcomes) = 2 AND NOT are_all
+            -- A clock differs between two trials whatever their arguments.
+            ELSE EXISTS (SELECT FROM unnest(column_values) AS own WHERE NOT muster.are_amounts_or_stamps(own)
+                         OR cardinality(outcomes) = 2 AND (NOT are_all OR own @? '$[*] ? (@.type() == "number")')) END);
+END $$;
 
 -- Whether argument `number` decides nothing but its own columns. With each valid substitute the mutation must succeed, change
 -- as many rows, give its other assignments the same values, and store the argument, and its triggers must show no comparison.
@@ -114,6 +135,7 @@ DECLARE
     substitute text;
     own_names text[];
     other_names text[];
+    assigned_names text[];
     original record;
     attempt record;
     outcomes jsonb[];
@@ -122,7 +144,7 @@ BEGIN
         RETURN substitutes IS NOT NULL;
     END IF;
     SELECT array_agg(name) FILTER (WHERE own -> 'inserted_arguments' -> key = to_jsonb(number)),
-           array_agg(name) FILTER (WHERE NOT value @> to_jsonb(number)) INTO own_names, other_names
+           array_agg(name) FILTER (WHERE NOT value @> to_jsonb(number)), array_agg(name) INTO own_names, other_names, assigned_names
     FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index), jsonb_each(own -> 'assigned_parameters'),
          concat_ws(' ', 'statement', index, key) AS name;
     original := muster.run_guard_trial(mutation_id, arguments, number, type_name);
@@ -143,7 +165,7 @@ BEGIN
             END IF;
             outcomes := outcomes || attempt.written_values;
         END LOOP;
-        IF cardinality(outcomes) > 1 AND NOT muster.may_show_comparison(outcomes, original.updated_ids) THEN
+        IF cardinality(outcomes) > 1 AND NOT muster.may_show_comparison(outcomes, assigned_names, original.updated_prefixes, round = 2) THEN
             RETURN true;
         END IF;
         EXIT WHEN cardinality(outcomes) > 2 OR round = 2;
