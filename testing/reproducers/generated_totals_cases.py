@@ -16,7 +16,7 @@ from generated_totals_support import (
     generate_queries,
     generate_writes,
 )
-from harness import Cluster, require_promise, run_cases
+from harness import Cluster, require_promise, run_cases, wait_until
 
 HISTORY_COUNT = int(os.environ.get("MUSTER_STEP_COUNT", "52"))
 
@@ -120,4 +120,31 @@ def removed_row_stays_decided(cluster: Cluster, has_trigger: bool) -> None:
     require_promise(device.get_rows("total") == expected, f"the result is {device.last_results['total']}; expected {expected}")
 
 
-run_cases(known_values_are_right, other_queries_change_no_result, removed_row_stays_decided)
+def unproven_group_follows_the_membership(cluster: Cluster, has_trigger: bool) -> None:
+    """A waiting claim makes every `HAVING` unknown. A group enters only if another writer makes it pass, and a restart changes none.
+
+    Control: the other writer leaves that group below the threshold.
+    """
+    kinds = """-- inputs: lines
+        -- keys: all
+        SELECT kind AS id FROM lines l JOIN orders o ON o.id = l.order_id WHERE o.owner_id = :auth_owner_id
+        GROUP BY kind HAVING sum(quantity) > 100"""
+    cluster.start(SCHEMA + "UPDATE lines SET quantity = 200 WHERE id = 3", {"kinds": kinds, "own_lines": LISTS["own_lines"]}, MUTATIONS)
+    device = cluster.open_device("kinds")
+    device.subscribe("own_lines")
+    device.wait_for_status("own_lines", "current")
+    cluster.database.open_session().run_sql("BEGIN; SELECT FROM orders WHERE id = 6 FOR UPDATE")
+    device.run_mutation("claim_order", free_id=6)
+    device.wait_until_blocked()
+    require_promise(device.get_ids("kinds") == ["part"], f"the claim has changed the groups to {device.get_ids('kinds')}")
+    quantity = 300 if has_trigger else 30
+    cluster.run_sql(f"UPDATE lines SET quantity = {quantity} WHERE id = 1")
+    wait_until(lambda: any(row["quantity"] == quantity for row in device.get_rows("own_lines")), "the device has the other writer's change")
+    device.wait_until_idle()
+    expected = ["labor", "part"] if has_trigger else ["part"]
+    require_promise(sorted(device.get_ids("kinds")) == expected, f"the groups are {device.get_ids('kinds')}; expected {expected}")
+    device.restart("--offline")
+    require_promise(sorted(device.get_ids("kinds")) == expected, f"after a restart, the groups are {device.get_ids('kinds')}; expected {expected}")
+
+
+run_cases(known_values_are_right, other_queries_change_no_result, removed_row_stays_decided, unproven_group_follows_the_membership)
