@@ -2,22 +2,28 @@
 
 use std::sync::Arc;
 
-use aes::Aes256;
-use aes::cipher::KeyInit;
-use xts_mode::{Xts128, get_tweak_default};
+use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
+use aes::{Aes256, Block};
 
 use crate::Error;
 
 /// No disk has smaller sectors, so a torn write leaves each one either old or new.
 pub(super) const SECTOR_SIZE: usize = 512;
 const BLOCK_SIZE: usize = 16;
+/// The sectors that go through AES in one call.
+const BATCH_SECTOR_COUNT: usize = 8;
+
+struct XtsKeys {
+    data: Aes256,
+    tweak: Aes256,
+}
 
 /// 32 bytes from a secure random source.
 #[derive(Clone)]
 pub struct EncryptionKey {
     /// It identifies the key, and does not reveal it.
     pub(super) id: [u8; 32],
-    cipher: Arc<Xts128<Aes256>>,
+    cipher: Arc<XtsKeys>,
 }
 
 impl EncryptionKey {
@@ -30,8 +36,10 @@ impl EncryptionKey {
             return Err(Error::InvalidOption(message));
         }
         let create_aes = |context| Aes256::new(&blake3::derive_key(context, bytes).into());
-        let cipher =
-            Xts128::new(create_aes("Muster store data 1"), create_aes("Muster store tweak 1"));
+        let cipher = XtsKeys {
+            data: create_aes("Muster store data 1"),
+            tweak: create_aes("Muster store tweak 1"),
+        };
         Ok(Self {
             id: blake3::derive_key("Muster store key id 1", bytes),
             cipher: Arc::new(cipher),
@@ -63,7 +71,7 @@ pub trait RandomAccess {
 /// Reads and writes the plaintext of one file. A write pads the file with zeros to a whole sector,
 /// and a gap that it leaves has arbitrary bytes. SQLite's formats allow both.
 pub struct FileCipher {
-    cipher: Arc<Xts128<Aes256>>,
+    cipher: Arc<XtsKeys>,
     file_index: u64,
 }
 
@@ -126,16 +134,40 @@ impl FileCipher {
 
     /// `offset` is that of a sector, and `sectors` has whole blocks.
     pub(super) fn encrypt_sectors(&self, sectors: &mut [u8], offset: u64) {
-        self.cipher.encrypt_area(sectors, SECTOR_SIZE, self.get_tweak(offset), get_tweak_default);
+        self.apply_xts(sectors, offset, |blocks| self.cipher.data.encrypt_blocks(blocks));
     }
 
     /// `offset` is that of a sector, and `sectors` has whole blocks.
     pub(super) fn decrypt_sectors(&self, sectors: &mut [u8], offset: u64) {
-        self.cipher.decrypt_area(sectors, SECTOR_SIZE, self.get_tweak(offset), get_tweak_default);
+        self.apply_xts(sectors, offset, |blocks| self.cipher.data.decrypt_blocks(blocks));
     }
 
-    fn get_tweak(&self, offset: u64) -> u128 {
-        (u128::from(self.file_index) << 64) | u128::from(offset / SECTOR_SIZE as u64)
+    /// IEEE 1619 without ciphertext stealing. The crate `xts-mode` passes AES one block at a time,
+    /// which made a download take over twice as long.
+    fn apply_xts(&self, sectors: &mut [u8], offset: u64, apply_aes: impl Fn(&mut [Block])) {
+        let mut tweak =
+            (u128::from(self.file_index) << 64) | u128::from(offset / SECTOR_SIZE as u64);
+        for batch in sectors.chunks_mut(BATCH_SECTOR_COUNT * SECTOR_SIZE) {
+            let mut masks: [Block; BATCH_SECTOR_COUNT] =
+                std::array::from_fn(|index| (tweak + index as u128).to_le_bytes().into());
+            self.cipher.tweak.encrypt_blocks(&mut masks[..batch.len().div_ceil(SECTOR_SIZE)]);
+            let blocks = Block::slice_as_chunks_mut(batch).0;
+            apply_masks(blocks, &masks);
+            apply_aes(blocks);
+            apply_masks(blocks, &masks);
+            tweak += BATCH_SECTOR_COUNT as u128;
+        }
+    }
+}
+
+/// `first_masks` has the mask of each sector's first block. The next is that times x in GF(2^128).
+fn apply_masks(blocks: &mut [Block], first_masks: &[Block]) {
+    for (sector, first_mask) in blocks.chunks_mut(SECTOR_SIZE / BLOCK_SIZE).zip(first_masks) {
+        let mut mask = u128::from_le_bytes(first_mask.0);
+        for block in sector {
+            block.0 = (u128::from_le_bytes(block.0) ^ mask).to_le_bytes();
+            mask = (mask << 1) ^ ((mask >> 127) * 0x87);
+        }
     }
 }
 
@@ -167,6 +199,21 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn the_cipher_equals_that_of_xts_mode(
+            blocks in vec(any::<[u8; BLOCK_SIZE]>(), 1..700),
+            sector_index in 0..1u64 << 40,
+        ) {
+            let cipher = EncryptionKey::from_bytes(&[1; 32]).unwrap().create_cipher(4);
+            let (mut actual, mut expected) = (blocks.concat(), blocks.concat());
+            xts_mode::Xts128::new(cipher.cipher.data.clone(), cipher.cipher.tweak.clone())
+                .encrypt_area(&mut expected, SECTOR_SIZE, (4 << 64) + u128::from(sector_index), xts_mode::get_tweak_default);
+            cipher.encrypt_sectors(&mut actual, sector_index * SECTOR_SIZE as u64);
+            prop_assert_eq!(&actual, &expected);
+            cipher.decrypt_sectors(&mut actual, sector_index * SECTOR_SIZE as u64);
+            prop_assert_eq!(actual, blocks.concat());
+        }
+
         #[test]
         fn unaligned_reads_and_writes_equal_those_of_a_plain_file(
             steps in vec((0..3000u64, vec(any::<u8>(), 1..1200), 0..4000u64, 0..1200usize), 1..8),
