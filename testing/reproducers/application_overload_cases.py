@@ -85,15 +85,12 @@ def overloads_before_deployment(cluster, has_trigger):
     require_settled(device)
 
 
-def undelegated_overloads_are_refused_or_reexecuted(cluster, has_trigger):
-    cluster.start_database(SCHEMA + OVERLOADS_SQL * has_trigger)
-    queries = UNDELEGATED_QUERIES | {"codes": f"SELECT id, code, old_code {OWN_PARTS}", "derived": "SELECT id FROM codes WHERE code = old_code"}
-    for name in queries.keys() - {"codes", "equal_extremes"}:
-        refusal = try_deploy(cluster, {"codes": queries["codes"], name: queries[name]} if has_trigger else queries, {})
-        require_promise(("the application" in (refusal or "").split("error: the application was refused")[0]) == has_trigger, f"{name}: {refusal}")
-    cluster.deploy_application({"equal_extremes": queries["equal_extremes"]}, {})
-    cluster.start_node()
-    require_settled(open_device(cluster, cluster.queries))
+def undelegated_overloads_are_reexecuted(cluster, has_trigger):
+    queries = UNDELEGATED_QUERIES | {"codes": f"SELECT id, code, old_code {OWN_PARTS} ORDER BY id"}
+    cluster.start(SCHEMA + OVERLOADS_SQL * has_trigger, queries, {})
+    require_settled(open_device(cluster, queries))
+    refusal = try_deploy(cluster, queries | {"derived": "SELECT id FROM codes WHERE code = old_code"}, {})
+    require_promise(("the application" in (refusal or "").split("error: the application was refused")[0]) == has_trigger, f"derived: {refusal}")
 
 
 def overloads_after_deployment(cluster, has_trigger):
@@ -133,5 +130,5 @@ def pending_write_does_not_ignore_overloads(cluster, has_trigger):
     require_settled(device)
 
 
-run_cases(overloads_before_deployment, undelegated_overloads_are_refused_or_reexecuted, overloads_after_deployment, released_plans_fail,
+run_cases(overloads_before_deployment, undelegated_overloads_are_reexecuted, overloads_after_deployment, released_plans_fail,
           pending_write_does_not_ignore_overloads)

@@ -5,11 +5,13 @@ Control: each case omits its fault.
 
 import os
 import random
+import subprocess
 import threading
 import time
 
 from database_support import require_settled, require_within, try_deploy
 from harness import TICKET_MUTATIONS, TICKET_SCHEMA, Device, Node, require_promise, run_cases, run_command, start_process, wait_until
+from operator_support import run_muster
 from release_support import LastReleaseDevice
 
 SCHEMA = TICKET_SCHEMA + """
@@ -215,6 +217,56 @@ def released_node_gives_an_error(cluster, has_trigger):
     device.wait_until_settled("first")
 
 
+def results_survive_restarts(cluster, has_trigger):
+    """The nodes have only the privileges of `muster grants`, and the device moves from one to the other."""
+    cluster.start_database(INT_SCHEMA + "CREATE ROLE node LOGIN;")
+    cluster.deploy_application(QUERIES | {"parts": f"SELECT id, get_cost(id) AS cost FROM tickets WHERE {OWN} ORDER BY id"}, MUTATIONS)
+    cluster.run_sql(run_muster(cluster, "grants", "--role", "node"))
+    nodes = [cluster.start_node(cluster.database.url.replace("postgres@", "node@")) for _ in range(2)]
+    device = cluster.open_device(*cluster.queries)
+    faults = [(device.stop, device.start), *((node.stop, node.start) for node in nodes), (cluster.database.stop, cluster.database.start)]
+    for count, (stop, start) in enumerate(faults, 1):
+        device.run_mutation("add_quantity", id=1, amount=1)
+        cluster.run_sql("UPDATE parts SET price = price + 1")
+        if has_trigger:
+            stop()
+            start()
+        cluster.run_sql(f"INSERT INTO parts VALUES ({count + 10}, 2, NULL, 5)")
+        device.wait_until_settled()
+    quantities = [value for value in device.list_shown_values("costs", 1, "quantity") if value is not None]
+    require_promise(quantities == sorted(quantities) and quantities[-1] == len(faults), f"the quantities were {quantities}")
+
+
+def result_follows_claims_and_policies(cluster, has_trigger):
+    cluster.access += "\npolicies of: member"
+    cluster.start_database(INT_SCHEMA + """CREATE ROLE node LOGIN; CREATE ROLE member; GRANT SELECT ON tickets TO member;
+        ALTER TABLE tickets ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON tickets TO member USING (owner_id = (current_setting('request.jwt.claims', true)::jsonb ->> 'owner_id')::int)""")
+    cluster.deploy_application({"common": "SELECT mode() WITHIN GROUP (ORDER BY title) AS title FROM tickets"}, {})
+    cluster.run_sql(run_muster(cluster, "grants", "--role", "node"))
+    cluster.start_node(cluster.database.url.replace("postgres@", "node@"))
+    devices = {title: cluster.open_device(owner_id=owner_id) for title, owner_id in (("ticket", 1), ("secret", 2))}
+    for title, device in devices.items():
+        device.subscribe("common")
+        device.wait_for_status("common", "current")
+        require_promise(device.get_rows("common") == [{"title": title}], device.last_results["common"])
+    if has_trigger:
+        cluster.run_sql("ALTER TABLE tickets DISABLE ROW LEVEL SECURITY")
+        require_error(devices["secret"], "common", "has changed since its access was checked")
+        require_promise("'ticket'" not in str(devices["secret"].events), "a device has another owner's title")
+
+
+def migration_check_names_the_query(cluster, has_trigger):
+    cluster.start_database(INT_SCHEMA)
+    cluster.deploy_application(QUERIES, {})
+    path = cluster.directory / "migration.sql"
+    path.write_text("DROP VIEW ticket_costs" if has_trigger else "ALTER TABLE tickets ADD color text")
+    result = subprocess.run(["muster", "check", cluster.directory / "app", "--database-url", cluster.database.url, "--migration", path],
+                            capture_output=True, text=True, check=False)
+    report = result.stdout + result.stderr
+    require_promise((result.returncode, "costs" in report, "titles" in report) == (has_trigger, has_trigger, False), report)
+
+
 def explanation_names_the_kind(cluster, has_trigger):
     cluster.start_database(INT_SCHEMA)
     queries = {"titles": QUERIES["titles"] if has_trigger else f"SELECT id FROM tickets WHERE {OWN}"}
@@ -227,4 +279,5 @@ def explanation_names_the_kind(cluster, has_trigger):
 
 run_cases(leaking_queries_are_refused, pending_writes_patch_rows, each_write_shows_once, exhausted_budget_makes_results_stale,
           changed_view_fails_its_query, changed_function_fails_its_query, undeclared_table_fails_its_query, released_device_gets_an_error,
-          released_node_gives_an_error, explanation_names_the_kind)
+          released_node_gives_an_error, results_survive_restarts, result_follows_claims_and_policies, migration_check_names_the_query,
+          explanation_names_the_kind)

@@ -137,12 +137,20 @@ async fn check_definitions(
             .map(|overload| overload.identity.clone())
             .collect(),
     };
-    let mut refusals = Vec::new();
+    let (mut refusals, mut has_new_cause) = (Vec::new(), false);
     for statement in statements.iter().filter(|statement| statement.file == QUERIES_FILE) {
         let problem = add_query_statement(client, schema, catalog, statement, &mut source).await?;
+        // A derived query has a prefix, and cannot be re-executed.
+        if let Some(cause) = problem.as_ref().filter(|own| own.is_unsupported && statement.prefix.is_empty()) {
+            let mut causes = schema.probes.unmaintainable_queries.lock().unwrap();
+            has_new_cause |= causes.insert(statement.definition.clone(), cause.clone()).is_none();
+        }
         refusals.extend(problem.map(|own| {
             own.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))
         }));
+    }
+    if has_new_cause {
+        return Box::pin(check_definitions(client, schema, sql, access_text)).await;
     }
     for definition in statements.chunk_by(|a, b| (a.file, &a.definition) == (b.file, &b.definition))
     {

@@ -61,6 +61,8 @@ pub struct Probes {
     application_objects: Questions<bool>,
     /// By the role of a query, which can be empty, a zero byte and its SQL.
     queries: Questions<Result<Arc<ResolvedStatement>, String>>,
+    /// By name: why a node cannot maintain a query, where only a check of its plans has shown that.
+    pub(crate) unmaintainable_queries: Arc<Mutex<BTreeMap<String, crate::diagnostic::Problem>>>,
 }
 
 #[derive(Clone, Debug)]
