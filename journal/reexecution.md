@@ -31,5 +31,7 @@ The same model wrote the sample and then the code, so another application will d
 ## Next
 
 - A table that is reached only through a join wakes every view of the query. Recording the join keys that a run has read would narrow that.
-- Run the deterministic simulation and the checker with such a query. Only the reproducers cover it.
+- Teach the checker and the deterministic simulation such a query. Only the reproducers cover it. In a small storm with one, every result equalled
+  PostgreSQL's at the end, but the checker applied the rules of a maintained list to it: it expects the rows at each checkpoint's position, and every
+  effect of a pending write. The fleet also counts it among the lists that must settle.
 - `muster grants` does not print `EXECUTE`, and there is no metric for the budget.

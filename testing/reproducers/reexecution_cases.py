@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 
+from access_support import read_store_bytes
 from database_support import require_settled, require_within, try_deploy
 from harness import TICKET_MUTATIONS, TICKET_SCHEMA, Device, Node, require_promise, run_cases, run_command, start_process, wait_until
 from operator_support import run_muster
@@ -267,6 +268,24 @@ def migration_check_names_the_query(cluster, has_trigger):
     require_promise((result.returncode, "costs" in report, "titles" in report) == (has_trigger, has_trigger, False), report)
 
 
+def limit_reports_more_rows(cluster, has_trigger):
+    ordered_sql = f"SELECT id, title FROM ticket_costs WHERE {OWN} ORDER BY cost, id"
+    queries = {"constant": f"{ordered_sql} LIMIT 2", "page": f"{ordered_sql} LIMIT :count OFFSET 1", "unlimited": f"{ordered_sql} LIMIT ALL",
+               "inner": f"SELECT * FROM ({ordered_sql} LIMIT 1) AS first", "union": f"({ordered_sql}) UNION SELECT 0, 'none' ORDER BY 1 FETCH FIRST 3 ROWS ONLY"}
+    cluster.start(INT_SCHEMA + "UPDATE tickets SET title = 'beyond' WHERE id > 3 AND owner_id = 1;", queries, MUTATIONS)
+    device = cluster.open_device("constant", "inner", "union")
+    device.subscribe("page", count=1)
+    for sql, limited_names in [("SELECT", {"constant", "page", "union"}), ("DELETE FROM tickets WHERE id > 2", set()),
+                               ("INSERT INTO tickets VALUES (7, 1, now(), 'beyond')", {"constant", "page", "union"})][:3 if has_trigger else 1]:
+        cluster.run_sql(sql)
+        require_within(lambda names=limited_names: {name for name, result in device.last_results.items() if result["has_more_rows"]} == names,
+                       lambda: f"has_more_rows is wrong in {device.last_results}")
+        require_settled(device)
+    require_promise(b"beyond" not in read_store_bytes(device), "the device has a row after a LIMIT")
+    device.subscribe("unlimited")
+    require_settled(device)
+
+
 def explanation_names_the_kind(cluster, has_trigger):
     cluster.start_database(INT_SCHEMA)
     queries = {"titles": QUERIES["titles"] if has_trigger else f"SELECT id FROM tickets WHERE {OWN}"}
@@ -280,4 +299,4 @@ def explanation_names_the_kind(cluster, has_trigger):
 run_cases(leaking_queries_are_refused, pending_writes_patch_rows, each_write_shows_once, exhausted_budget_makes_results_stale,
           changed_view_fails_its_query, changed_function_fails_its_query, undeclared_table_fails_its_query, released_device_gets_an_error,
           released_node_gives_an_error, results_survive_restarts, result_follows_claims_and_policies, migration_check_names_the_query,
-          explanation_names_the_kind)
+          limit_reports_more_rows, explanation_names_the_kind)

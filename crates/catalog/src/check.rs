@@ -141,7 +141,9 @@ async fn check_definitions(
     for statement in statements.iter().filter(|statement| statement.file == QUERIES_FILE) {
         let problem = add_query_statement(client, schema, catalog, statement, &mut source).await?;
         // A derived query has a prefix, and cannot be re-executed.
-        if let Some(cause) = problem.as_ref().filter(|own| own.is_unsupported && statement.prefix.is_empty()) {
+        if let Some(cause) =
+            problem.as_ref().filter(|own| own.is_unsupported && statement.prefix.is_empty())
+        {
             let mut causes = schema.probes.unmaintainable_queries.lock().unwrap();
             has_new_cause |= causes.insert(statement.definition.clone(), cause.clone()).is_none();
         }

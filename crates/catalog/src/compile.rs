@@ -105,7 +105,8 @@ impl<'a> Compiler<'a> {
                 }
                 Ok(())
             });
-            let known_cause = schema.probes.unmaintainable_queries.lock().unwrap().get(&source.name).cloned();
+            let known_cause =
+                schema.probes.unmaintainable_queries.lock().unwrap().get(&source.name).cloned();
             let result = known_cause.map_or(result, Err).or_else(|problem| {
                 compiler.discard_query(&source.name, references, statement_count);
                 compiler.add_reexecuted_query(source, problem)

@@ -18,6 +18,8 @@ pub(crate) struct ReexecutedResult {
     /// By origin of the plan.
     origin_tables: Vec<BoundTable>,
     last_patch: Option<Patch>,
+    /// The last result that a LIMIT has cut, without and with its flag.
+    limited_result: Option<[Arc<QueryResult>; 2]>,
 }
 
 struct Patch {
@@ -37,7 +39,22 @@ impl ReexecutedResult {
                 .map(|origin| tables.bind_table(&origin.table))
                 .collect(),
             last_patch: None,
+            limited_result: None,
         }
+    }
+
+    /// Returns `confirmed`, with `has_more_rows` if the rank of its last row says so.
+    fn add_limit_flag(&mut self, confirmed: Arc<QueryResult>) -> Arc<QueryResult> {
+        self.limited_result.take_if(|[plain, _]| !Arc::ptr_eq(plain, &confirmed));
+        let is_limited = |row: &Arc<Row>| {
+            row.read_fields().last() == Some(&Value::Int(Reexecution::LIMITED_RANK))
+        };
+        if self.limited_result.is_none() && confirmed.rows.last().is_some_and(is_limited) {
+            let flagged =
+                QueryResult { rows: confirmed.rows.clone(), has_more_rows: true, ..*confirmed };
+            self.limited_result = Some([confirmed.clone(), flagged.into()]);
+        }
+        self.limited_result.as_ref().map_or(confirmed, |[_, flagged]| flagged.clone())
     }
 
     /// Returns `confirmed` with the mutations after `watermark`.
@@ -48,6 +65,7 @@ impl ReexecutedResult {
         log: &Log,
         (watermark, evidence_version): (MutationId, u64),
     ) -> Arc<QueryResult> {
+        let confirmed = self.add_limit_flag(confirmed);
         let is_written = |&table: &TableId| {
             log.is_table_written(table, watermark) || log.has_unpredicted_write(table, watermark)
         };

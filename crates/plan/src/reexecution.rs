@@ -29,6 +29,11 @@ pub struct Reexecution {
     pub cause: String,
 }
 
+impl Reexecution {
+    /// The rank of the last row, if more rows match than the statement's LIMIT allows.
+    pub const LIMITED_RANK: i64 = i64::MAX;
+}
+
 /// The rows and columns of a table on which a result can depend.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TableRead {

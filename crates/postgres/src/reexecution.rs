@@ -198,13 +198,19 @@ async fn read_rows(
     let sql = format!("{} LIMIT {limit}", executable.sql);
     let mut stream = std::pin::pin!(client.query_typed_raw(&sql, Vec::from_iter(arguments)).await?);
     let (mut rows, mut byte_count) = (Vec::new(), 0);
+    let column_count = plan.get_output_columns().len();
     while let Some(row) = stream.try_next().await? {
+        // The row after the query's LIMIT stays here, and the last one gets a further value in its place.
+        if row.len() > column_count && row.get::<_, i64>(column_count) <= rows.len() as i64 {
+            rows.last_mut().into_iter().for_each(|last: &mut Vec<_>| last.push(Value::Bool(true)));
+            continue;
+        }
         let decode_value = |(index, field): (usize, &muster_plan::Field)| match row.get(index) {
             None => Ok(Value::Null),
             Some(Binary(bytes)) => Value::from_postgres_binary(&field.value_type, bytes)
                 .map_err(|error| Error::QueryFailed(format!("column {}: {error}", field.name))),
         };
-        let values = plan.fields[..row.len()]
+        let values = plan.fields[..column_count]
             .iter()
             .enumerate()
             .map(decode_value)

@@ -35,7 +35,8 @@ use crate::source::tokenize;
 /// What a node needs to run a re-executed query. A deployment stores it, and devices do not receive it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExecutableQuery {
-    /// It takes the plan's first `parameter_count` parameters as texts, and returns the plan's result columns.
+    /// It takes the plan's first `parameter_count` parameters as texts, and returns the plan's result columns. If the
+    /// query has a LIMIT, it returns one more row, and that limit as a further column.
     pub sql: String,
     pub parameter_count: usize,
     /// The name and the value of each setting that the result can depend on.
@@ -215,6 +216,12 @@ fn create_executable_sql(resolved: &ResolvedStatement) -> String {
         }
     }
     body += &resolved.sql[start..];
+    let limit_column = find_limit(&body).map_or_else(String::new, |start| {
+        // A larger result fails anyway.
+        let limit = format!("least(CAST({} AS bigint), 1000000)", &body[start..]);
+        body.replace_range(start.., &format!(" {limit} + 1"));
+        format!(", {limit}")
+    });
     let names = Vec::from_iter((0..resolved.columns.len()).map(|index| format!("c{index}")));
     let columns =
         resolved.columns.iter().zip(&names).map(|((_, value_type), name)| match value_type {
@@ -227,10 +234,25 @@ fn create_executable_sql(resolved: &ResolvedStatement) -> String {
             _ => format!("CAST({name} AS {})", get_device_type(value_type).to_sql()),
         });
     format!(
-        "SELECT {} FROM ({body}) AS result ({})",
+        "SELECT {}{limit_column} FROM ({body}) AS result ({})",
         Vec::from_iter(columns).join(", "),
         names.join(", ")
     )
+}
+
+/// The offset of the expression of the outermost LIMIT, with which PostgreSQL ends a printed query. `None` if that has a subquery.
+fn find_limit(sql: &str) -> Option<usize> {
+    let (mut depth, mut start) = (0, None);
+    for (token, range) in tokenize(sql).0 {
+        match (&token.token, &sql[range.clone()]) {
+            (Token::LParen, _) => depth += 1,
+            (Token::RParen, _) => depth -= 1,
+            (_, "LIMIT") if depth == 0 => start = Some(range.end),
+            (_, "ALL" | "SELECT") => start = None,
+            _ => {}
+        }
+    }
+    start
 }
 
 fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {

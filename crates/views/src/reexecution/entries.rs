@@ -1,7 +1,7 @@
 //! Gives the rows of a result the keys and ranks that make its difference from the last one small.
 
 use foldhash::HashMap;
-use muster_plan::{QueryPlan, Value, decode_row, encode_row};
+use muster_plan::{QueryPlan, Reexecution, Value, decode_row, encode_row};
 use muster_protocol::get_short_hash;
 
 use crate::error::ViewError;
@@ -11,7 +11,8 @@ use crate::row::{KeyedRow, SortedRows};
 /// The distance between the ranks of neighbours, which leaves room for 24 insertions at one index.
 const RANK_STEP: i64 = 1 << 24;
 
-/// `rows` are in the result's order. `previous` has the entries of the last result.
+/// `rows` are in the result's order, and the last has a further value if a LIMIT has cut them.
+/// `previous` has the entries of the last result.
 pub(super) fn create_entries(
     program: &Program,
     mut rows: Vec<Vec<Value>>,
@@ -23,9 +24,15 @@ pub(super) fn create_entries(
             previous_ranks.insert(key, rank);
         }
     }
+    previous_ranks.retain(|_, rank| *rank != Reexecution::LIMITED_RANK);
+    let column_count = program.plan.get_output_columns().len();
+    let has_more_rows = rows.last_mut().is_some_and(|last| last.drain(column_count..).count() > 0);
     let keys = create_keys(&program.plan, &rows);
-    let ranks =
+    let mut ranks =
         assign_ranks(&Vec::from_iter(keys.iter().map(|key| previous_ranks.get(key).copied())));
+    if let Some(rank) = ranks.last_mut().filter(|_| has_more_rows) {
+        *rank = Reexecution::LIMITED_RANK;
+    }
     let (mut entries, mut buffer) = (Vec::with_capacity(rows.len()), Vec::new());
     for ((row, key), rank) in rows.iter_mut().zip(keys).zip(ranks) {
         row.extend([Value::Int(key), Value::Int(rank)]);
