@@ -27,6 +27,8 @@ The same model wrote the sample and then the code, so another application will d
   its own time (`ResultTimes`), and a checkpoint names it only if it has every write that is decided for that device. Until then the device keeps applying those writes to it.
 - **Definitions can change after the check.** Each run compares a fingerprint of its views, functions and policies while it holds their locks, and for a function
   without a tree it reads the tables from `pg_locks`.
+- **The tree does not name every call.** A second model found that an application's aggregate is always marked immutable, and that `to_json` calls a cast
+  without a node for it (`aggregate_reads_table.py`). Both now count by the volatility of the hidden function.
 
 ## Next
 

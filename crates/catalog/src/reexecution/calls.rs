@@ -107,6 +107,18 @@ impl<'t> Translator<'_, 't> {
         }
         let (name, is_built_in) = (&*function.name.name, id < FIRST_USER_OID);
         self.translate_value(&function.defaults, scope, outer)?;
+        if let Some(cast) = &self.statement.mutable_json_cast
+            && is_built_in
+            && !function.is_immutable
+            && name.contains("json")
+        {
+            let message = format!(
+                "{name} can call {cast}, the function of a cast to json, which is not IMMUTABLE"
+            );
+            return Err(
+                self.refuse(message, "make that IMMUTABLE if it reads no table, or drop the cast")
+            );
+        }
         match function {
             ResolvedFunction { is_immutable: true, .. } => {}
             ResolvedFunction { is_volatile: false, .. }

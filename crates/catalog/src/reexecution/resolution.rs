@@ -22,6 +22,15 @@ const HAS_POLICIES_SQL: &str = "relrowsecurity AND NOT (
 const POLICIES_SQL: &str = "
     FROM pg_policy WHERE polrelid = c.oid AND polcmd IN ('r', '*') AND polqual IS NOT NULL AND EXISTS (
         SELECT FROM unnest(polroles) AS id WHERE CASE id WHEN 0 THEN r.oid IS NOT NULL ELSE pg_has_role(r.oid, id, 'USAGE') END)";
+/// The volatility of the function `p`. PostgreSQL marks an application's aggregate as immutable, whatever it calls.
+const VOLATILITY_SQL: &str = "greatest(p.provolatile::text, (
+    SELECT max(support.provolatile::text) FROM pg_aggregate JOIN pg_proc AS support ON support.oid = ANY (ARRAY[
+        aggtransfn, aggfinalfn, aggcombinefn, aggserialfn, aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[])
+    WHERE aggfnoid = p.oid AND p.oid >= 16384))";
+/// The function of a cast to JSON that is not immutable. `to_json` and its relatives call it without a node in the tree.
+const JSON_CAST_SQL: &str = "(
+    SELECT min(cast_function.proname::text) FROM pg_cast JOIN pg_proc AS cast_function ON cast_function.oid = castfunc
+    WHERE castsource >= 16384 AND casttarget = 'json'::regtype AND cast_function.provolatile <> 'i')";
 const RELATIONS_SQL: &str = "
     SELECT c.oid, nspname::text, relname::text,
            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum) AS column_names,
@@ -34,7 +43,7 @@ const RELATIONS_SQL: &str = "
     FROM pg_class AS c JOIN pg_namespace AS n ON n.oid = relnamespace LEFT JOIN pg_roles AS r ON rolname::text = $2
     WHERE c.oid = ANY ($1)";
 const FUNCTIONS_SQL: &str = "
-    SELECT p.oid, nspname::text, proname::text, (pg_identify_object(p.tableoid, p.oid, 0)).identity, provolatile::text,
+    SELECT p.oid, nspname::text, proname::text, (pg_identify_object(p.tableoid, p.oid, 0)).identity, {volatility} AS provolatile,
            prosecdef, proargdefaults::text AS defaults, prosqlbody::text AS body, pronargs::int,
            EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')) AS is_of_extension,
            (SELECT substr(setting, length('search_path=') + 1) FROM unnest(proconfig) AS setting
@@ -55,10 +64,11 @@ const FINGERPRINT_SQL: &str = "
                   ARRAY(SELECT concat(polpermissive, pg_get_expr(polqual, polrelid)) COLLATE \"C\" {policies} ORDER BY 1))
               FROM unnest($1) WITH ORDINALITY AS names (name, number) LEFT JOIN pg_class AS c ON c.oid = to_regclass(name)
               LEFT JOIN pg_roles AS r ON rolname::text = $3 ORDER BY number),
-        ARRAY(SELECT concat_ws(' ', name, provolatile, prosecdef, CASE WHEN provolatile <> 'i' AND lanname = 'sql'
+        ARRAY(SELECT concat_ws(' ', name, {volatility}, prosecdef, CASE WHEN provolatile <> 'i' AND lanname = 'sql'
                   THEN concat(prosrc, pg_get_function_sqlbody(p.oid), pg_get_function_arguments(p.oid), proconfig) END)
               FROM unnest($2) WITH ORDINALITY AS names (name, number) LEFT JOIN pg_proc AS p ON p.oid = to_regprocedure(name)
-              LEFT JOIN pg_language AS l ON l.oid = prolang ORDER BY number)))";
+              LEFT JOIN pg_language AS l ON l.oid = prolang ORDER BY number),
+        {json_cast}))";
 
 #[derive(Debug, Default)]
 pub(crate) struct ResolvedStatement {
@@ -73,6 +83,8 @@ pub(crate) struct ResolvedStatement {
     pub(super) functions: BTreeMap<u32, ResolvedFunction>,
     /// The name of each built-in operator.
     pub(super) operators: BTreeMap<u32, String>,
+    /// See `JSON_CAST_SQL`.
+    pub(super) mutable_json_cast: Option<String>,
     pub(super) dependencies: Dependencies,
 }
 
@@ -131,12 +143,15 @@ impl Dependencies {
             (&self.functions as _, PostgresType::TEXT_ARRAY),
             (&self.role as _, PostgresType::TEXT),
         ];
-        Ok(client.query_typed_one(&add_policy_sql(FINGERPRINT_SQL), &arguments).await?.get(0))
+        Ok(client.query_typed_one(&expand_sql(FINGERPRINT_SQL), &arguments).await?.get(0))
     }
 }
 
-fn add_policy_sql(sql: &str) -> String {
-    sql.replace("{has_policies}", HAS_POLICIES_SQL).replace("{policies}", POLICIES_SQL)
+fn expand_sql(sql: &str) -> String {
+    sql.replace("{has_policies}", HAS_POLICIES_SQL)
+        .replace("{policies}", POLICIES_SQL)
+        .replace("{volatility}", VOLATILITY_SQL)
+        .replace("{json_cast}", JSON_CAST_SQL)
 }
 
 /// Returns PostgreSQL's objection if it has one. `client` must not be in a transaction. It changes nothing.
@@ -193,6 +208,7 @@ async fn resolve_in_transaction(
             .collect(),
         columns: columns.collect(),
         settings,
+        mutable_json_cast: client.query_one(&format!("SELECT {JSON_CAST_SQL}"), &[]).await?.get(0),
         dependencies: Dependencies { role: role.map(Into::into), ..Dependencies::default() },
         ..ResolvedStatement::default()
     };
@@ -288,7 +304,7 @@ impl ResolvedStatement {
         ids: &[u32],
         role: Option<&str>,
     ) -> Result<(), Error> {
-        for row in client.query(&add_policy_sql(RELATIONS_SQL), &[&ids, &role]).await? {
+        for row in client.query(&expand_sql(RELATIONS_SQL), &[&ids, &role]).await? {
             let parse_all = |column| {
                 row.get::<_, Vec<&str>>(column)
                     .into_iter()
@@ -329,7 +345,7 @@ impl ResolvedStatement {
         ids: &[u32],
         search_path: &str,
     ) -> Result<(), Error> {
-        for row in client.query(FUNCTIONS_SQL, &[&ids]).await? {
+        for row in client.query(&expand_sql(FUNCTIONS_SQL), &[&ids]).await? {
             let (id, volatility): (u32, &str) = (row.get("oid"), row.get("provolatile"));
             let is_application = id >= FIRST_USER_OID && !row.get::<_, bool>("is_of_extension");
             let mut body: Option<String> = row.get("body");

@@ -177,6 +177,9 @@ impl<'t> Translator<'_, 't> {
                     Expr::Literal(muster_plan::Value::Text(text.as_str().into()), Type::Text(None));
                 return Ok(Value { expr, is_nullable: false, ..Value::create_unknown() });
             }
+            "JSONCONSTRUCTOREXPR" | "JSONEXPR" if self.statement.mutable_json_cast.is_some() => {
+                return Err(self.refuse_form());
+            }
             "SQLVALUEFUNCTION" => {
                 if node
                     .get_number::<u32>("op")

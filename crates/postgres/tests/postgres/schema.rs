@@ -1,8 +1,11 @@
 //! Migrations, deployments, privileges, settings and removal.
 
+use std::time::Instant;
+
 use futures_util::future::join_all;
 use muster_cluster::TestDatabase;
 use muster_postgres::*;
+use muster_stream::{Change, FetchError, StreamEvent};
 
 use crate::support::*;
 
@@ -139,7 +142,17 @@ async fn defaults_of_the_database_do_not_change_a_fetch() {
     fixture.wait_for_sql(condition).await;
     client.batch_execute("COMMIT").await.unwrap();
     node.receive_event().await;
-    assert_eq!(node.fetch_all("items").await.unwrap().slices[0].len(), 1);
+    // The overload can be recorded after the node has loaded its plans. Like the engine, this then binds the plan again.
+    let deadline = Instant::now() + TIMEOUT;
+    let result = loop {
+        match node.fetch_all("items").await {
+            Err(FetchError::Outdated) => {
+                assert!(Instant::now() < deadline)
+            }
+            result => break result,
+        }
+    };
+    assert_eq!(result.unwrap().slices[0].len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -216,7 +229,17 @@ async fn stream_and_pushes_wait_while_a_dump_is_being_loaded() {
     let request = create_push(2, 1, vec![take]);
     let outcome = node.database.push(request.clone()).await;
     assert!(matches!(outcome, PushOutcome::Retry(_)), "{outcome:?}");
-    node.wait_for_interruption().await;
+    // The event triggers went with the schema, so a heartbeat that is still in flight reports the dropped table.
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match node.receive_event().await {
+            StreamEvent::Interrupted => break,
+            StreamEvent::Transaction(own)
+                if own.changes.iter().all(|change| matches!(change, Change::Invalidate(_))) => {}
+            event => panic!("expected an interruption, found {event:?}"),
+        }
+        assert!(Instant::now() < deadline, "the stream was not interrupted");
+    }
     fixture.run_sql(&rows);
     let facts = old_session.query_one("SELECT muster.get_table_facts('public', 'items', '')", &[]);
     assert_eq!(facts.await.unwrap().get::<_, &str>(0), "unrecorded");
