@@ -212,6 +212,7 @@ def released_node_gives_an_error(cluster, has_trigger):
     device = (LastReleaseDevice if has_trigger else Device)(cluster, 1, cluster.create_token(1))
     device.start()
     device.subscribe("first")
+    wait_until(lambda: device.try_request("subscribe", query="costs", args={}).get("ok"), "the node has sent the new catalog")
     device.subscribe("costs")
     require_error(device, "costs", "needs a node of Muster 0.4.0") if has_trigger else require_settled(device)
     cluster.run_sql("DELETE FROM tickets WHERE id = 1")
