@@ -32,6 +32,8 @@ The same model wrote the sample and then the code, so another application will d
 
 ## Next
 
+- Send each result's own position. A write's basis is now 0 once the device has shown a re-executed result, because the checkpoint's position
+  let an edit overwrite a version that a lagging result had not shown (`lagging_reexecuted_result_hides_newer_version.py`). That rejects more than it must.
 - A table that is reached only through a join wakes every view of the query. Recording the join keys that a run has read would narrow that.
 - Teach the checker and the deterministic simulation such a query. Only the reproducers cover it. In a small storm with one, every result equalled
   PostgreSQL's at the end, but the checker applied the rules of a maintained list to it: it expects the rows at each checkpoint's position, and every

@@ -87,6 +87,8 @@ pub(crate) struct Queries {
     closed_keys: Vec<String>,
     /// The keys and last results of the queries that have closed last, newest first.
     closed_results: Vec<(String, Arc<crate::QueryResult>)>,
+    /// A re-executed query has closed since the start.
+    has_closed_reexecuted_query: bool,
     /// By the key of the closed query.
     evidence: BTreeMap<String, Evidence>,
     /// A query has opened, closed or advanced since `evidence` was chosen.
@@ -176,6 +178,7 @@ impl Queries {
             next_query_id: 1,
             closed_keys: Vec::new(),
             closed_results: Vec::new(),
+            has_closed_reexecuted_query: false,
             evidence: BTreeMap::new(),
             is_evidence_outdated: false,
             indexes: HashMap::default(),

@@ -58,7 +58,14 @@ fn may_come_from(argument: &Value, shown: &Value) -> bool {
 }
 
 impl Queries {
+    /// Whether the rows that `query` shows are those of a re-executed plan.
+    fn is_reexecuted(&self, query: &crate::query::Query) -> bool {
+        let confirmed = self.get_source(query).confirmed.as_ref();
+        confirmed.is_some_and(|own| own.binding.plan.reexecution.is_some())
+    }
+
     pub(super) fn record_closed_result(&mut self, id: QueryId, result: Arc<QueryResult>) {
+        self.has_closed_reexecuted_query |= self.is_reexecuted(&self.by_id[&id]);
         let key = self.by_id[&id].key.clone();
         self.closed_results.retain(|(closed_key, _)| *closed_key != key);
         self.closed_results.truncate(CLOSED_RESULT_COUNT_MAX - 1);
@@ -76,6 +83,12 @@ impl Queries {
     /// The LSN of the oldest result that has an argument, which is at most that of `shown`. It is 0 if
     /// that result has an earlier epoch.
     pub fn find_oldest_lsn(&self, mutation: &Mutation, shown: Position) -> u64 {
+        // A re-executed result can lack commits from before its checkpoint's position.
+        let mut shown_queries = self.by_id.values().filter(|query| query.shown.is_some());
+        if self.has_closed_reexecuted_query || shown_queries.any(|query| self.is_reexecuted(query))
+        {
+            return 0;
+        }
         let is_older = |own: Position| (own.epoch, own.lsn) < (shown.epoch, shown.lsn);
         // A row can be named by a uuid, while the application computes its version.
         let is_source = |argument: &Value, shown: &Value| {
