@@ -13,13 +13,13 @@ CREATE TABLE counters (id int PRIMARY KEY, owner_id int NOT NULL, value int NOT 
 INSERT INTO notes VALUES (1, 1, 1, 'first'); INSERT INTO counters VALUES (1, 1, 0);
 CREATE FUNCTION read_after_lock(body text) RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN
     PERFORM pg_advisory_xact_lock_shared(77); RETURN body; END $$;
-CREATE FUNCTION edit_note(own_id int, seen int, new_body text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-    UPDATE notes SET body = new_body, revision = revision + 1 WHERE id = 1 AND owner_id = own_id AND revision = seen;
+CREATE FUNCTION edit_note(own_id int, note_id int, seen int, new_body text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    UPDATE notes SET body = new_body, revision = revision + 1 WHERE id = note_id AND owner_id = own_id AND revision = seen;
     IF NOT FOUND THEN RAISE 'conflict'; END IF; END $$;
 """
 QUERIES = {"notes": "SELECT id, revision, read_after_lock(body) AS body FROM notes WHERE owner_id = :auth_owner_id",
            "counters": "SELECT id, value FROM counters WHERE owner_id = :auth_owner_id"}
-MUTATIONS = {"edit_note": "SELECT edit_note(:auth_owner_id, :seen, :body)"}
+MUTATIONS = {"edit_note": "SELECT edit_note(:auth_owner_id, :id, :seen, :body)"}
 
 
 def check(cluster, has_trigger):
@@ -37,7 +37,7 @@ def check(cluster, has_trigger):
     session.run_sql("SELECT pg_advisory_unlock(77)")
     assert device.get_rows("notes")[0]["revision"] == 1
     for seen in (1, 2):
-        device.run_mutation("edit_note", seen=seen, body="device")
+        device.run_mutation("edit_note", id=1, seen=seen, body="device")
     device.set_online(True)
     codes = [rejection["code"] for rejection in wait_for_verdicts(device)]
     require_promise(cluster.run_sql("SELECT body FROM notes") == "office", f"the office's text is overwritten; the rejections are {codes}")
