@@ -53,3 +53,6 @@ A move is no failure, and the data is as recent as it was. The device now keeps 
 The heartbeats against a stalled uplink changed the timing of the simulated slow links, and one case then took 211 s for 125 s of bytes. The heartbeats were not the cause.
 A resumed transfer leads to an old version of its list. If the engine sent a checkpoint before it learnt of that transfer, it dropped the version at the acknowledgement,
 and after the next reset the device downloaded 170 kB again. The engine now keeps the replaced versions until the transfer has ended.
+
+A test on real processes once uploaded a 750 kB push twice, on a busy machine. Its last piece arrives 0.3 s before a reset. A node dropped a completed
+transfer, and the end of the connection cancels a push that is not queued yet, so that is the likely cause; the run had no log of it. The node now keeps a large push until it replies.

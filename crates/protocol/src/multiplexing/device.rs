@@ -14,7 +14,7 @@ use super::background::BackgroundQueue;
 use super::channel::{Channel, get_encoded_size};
 use super::dictionary::PushDictionary;
 use super::list_receiver::ListReceiver;
-use super::transfer::Transfer;
+use super::transfer::{REPEATED_PUSH_SIZE_MAX, Transfer};
 use super::window::Window;
 
 /// A node takes no piece before it has the token, so the subscriptions beyond this follow `Hello`.
@@ -48,6 +48,8 @@ pub struct DeviceMultiplexer {
     /// An upload was interrupted, so the next ones wait until `Welcome` says what the node has.
     is_resuming: bool,
     is_welcomed: bool,
+    /// A large push has been sent wholly, and no reply has followed.
+    has_unanswered_push: bool,
     /// When the connection of the last `Welcome` ended.
     disconnected_at: Duration,
     /// The connection leads to the node of the last `Welcome`.
@@ -65,8 +67,8 @@ impl DeviceMultiplexer {
         // A node reads no piece before its `Welcome`, so that wait says nothing about the link.
         let is_welcomed = std::mem::take(&mut self.is_welcomed);
         let window = window.create_successor(if is_welcomed { now } else { Duration::ZERO });
-        self.is_resuming |=
-            is_welcomed && (acknowledged_size < sent_size || !self.uploads.is_empty());
+        let has_upload = std::mem::take(&mut self.has_unanswered_push) || !self.uploads.is_empty();
+        self.is_resuming |= is_welcomed && (acknowledged_size < sent_size || has_upload);
         self.uploads.clear();
         self.attachments = BackgroundQueue::default();
         self.dictionary = PushDictionary::default();
@@ -201,7 +203,8 @@ impl DeviceMultiplexer {
         let (_, transfer) = self.uploads.front_mut().filter(|_| can_send)?;
         let frame = self.channel.create_piece_frame::<ClientMessage>(transfer, None, now);
         let sent = self.uploads.pop_front_if(|(_, transfer)| transfer.get_unsent_size() == 0);
-        if let Some((Some(push), _)) = sent {
+        if let Some((Some(push), transfer)) = sent {
+            self.has_unanswered_push |= transfer.get_size() > REPEATED_PUSH_SIZE_MAX;
             self.dictionary.record_push(&push);
         }
         Some(frame)
@@ -260,6 +263,7 @@ impl DeviceMultiplexer {
                     }
                 }
             }
+            ServerMessage::PushReply(_) => self.has_unanswered_push = false,
             ServerMessage::Checkpoint(checkpoint) => self.lists.complete_checkpoint(checkpoint),
             ServerMessage::RequestSummary(ids) => {
                 ids.iter().for_each(|&id| self.lists.discard_updates(id))
@@ -273,6 +277,50 @@ impl DeviceMultiplexer {
 mod tests {
     use super::*;
     use crate::{NodeMultiplexer, decode_client_frame, get_short_hash};
+
+    #[test]
+    fn push_that_arrived_wholly_before_a_reset_is_not_uploaded_again() {
+        let parameters =
+            (0..10_000u32).flat_map(|index| *blake3::hash(&index.to_le_bytes()).as_bytes());
+        let mutation = crate::PushedMutation::Run {
+            definition: muster_plan::DefinitionId([0; 8]),
+            parameters: parameters.collect(),
+        };
+        let push = ClientMessage::Push(Push {
+            epoch: 0,
+            stream_id: Default::default(),
+            previous: None,
+            first_sequence: 1,
+            mutations: vec![mutation],
+            dependencies: Vec::new(),
+            replay: None,
+        });
+        let (mut device, mut node) = (DeviceMultiplexer::default(), NodeMultiplexer::default());
+        let now = Duration::ZERO;
+        let byte_counts = [(); 2].map(|()| {
+            let (urls, database_id, partial_transfers) = Default::default();
+            node.send_messages(
+                [ServerMessage::Welcome { urls, database_id, partial_transfers }],
+                now,
+            );
+            device.send_messages(vec![push.clone()], now);
+            let (mut received, mut byte_count) = (Vec::new(), 0);
+            loop {
+                while let Some(frame) = node.poll_frame(now) {
+                    device.receive_frame(&frame, usize::MAX, now).unwrap();
+                }
+                let Some(frame) = device.poll_frame(now) else { break };
+                byte_count += frame.len();
+                let messages = decode_client_frame(&frame, usize::MAX).unwrap();
+                received.extend(node.receive_messages(messages, usize::MAX, now).unwrap());
+            }
+            assert!(received == [push.clone()]);
+            device.end_connection(now);
+            node = NodeMultiplexer::new(node.take_unfinished(now).unwrap());
+            byte_count
+        });
+        assert!(byte_counts[0] > 320_000 && byte_counts[1] < 100, "{byte_counts:?}");
+    }
 
     #[test]
     fn upload_that_was_in_flight_during_welcome_can_be_repeated() {

@@ -18,7 +18,7 @@ use super::channel::{Channel, get_encoded_size};
 use super::dictionary::PushDictionary;
 use super::list_sender::{ListSender, UpdateTransfer};
 use super::repeated_lists::PreviousLists;
-use super::transfer::{Reassembler, StoredFrame};
+use super::transfer::{REPEATED_PUSH_SIZE_MAX, Reassembler, StoredFrame};
 use super::window::Window;
 
 /// No checkpoint is compressed whole only to find that it is too large, beyond this ratio.
@@ -61,6 +61,8 @@ pub struct NodeMultiplexer {
     attachments: BackgroundQueue<ServerMessage>,
     is_attachments_turn: bool,
     is_superseded: bool,
+    /// The frame of the last large push, until a reply. The end of the connection can cancel that push.
+    unanswered_push: Option<Bytes>,
 }
 
 impl NodeMultiplexer {
@@ -77,12 +79,16 @@ impl NodeMultiplexer {
             attachments: BackgroundQueue::default(),
             is_attachments_turn: false,
             is_superseded: false,
+            unanswered_push: None,
         }
     }
 
     /// The connection has ended, or the device has opened another one. Only the first call has a value.
     pub fn take_unfinished(&mut self, now: Duration) -> Option<UnfinishedTransfers> {
         let is_first = !std::mem::replace(&mut self.is_superseded, true);
+        if let Some(frame) = self.unanswered_push.take() {
+            self.channel.reassembler.add_completed_frame(&frame);
+        }
         (is_first && !self.has_lost_frame()).then(|| UnfinishedTransfers {
             window: self.channel.window.create_successor(now),
             uploads: std::mem::take(&mut self.channel.reassembler),
@@ -135,6 +141,11 @@ impl NodeMultiplexer {
                 ClientMessage::Piece(piece) => {
                     if let Some(frame) = self.channel.receive_piece(piece, size_max, now)? {
                         received.extend(decode_client_frame(&frame, size_max)?);
+                        if frame.len() > REPEATED_PUSH_SIZE_MAX
+                            && matches!(received.last(), Some(ClientMessage::Push(_)))
+                        {
+                            self.unanswered_push = Some(frame);
+                        }
                     }
                 }
                 ClientMessage::AcknowledgePieces(acknowledgement) => {
@@ -203,6 +214,7 @@ impl NodeMultiplexer {
                 ServerMessage::RequestSummary(ids) => {
                     ids.iter().for_each(|&id| self.lists.cancel_transfers(id))
                 }
+                ServerMessage::PushReply(_) => self.unanswered_push = None,
                 ServerMessage::SubscriptionError { id, .. } => self.lists.remove_subscription(*id),
                 _ => {}
             }

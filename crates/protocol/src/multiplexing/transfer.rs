@@ -19,6 +19,9 @@ pub trait StoredFrame: Send + Sync {
     fn read_bytes(&self, range: Range<usize>) -> Option<Bytes>;
 }
 
+/// A larger push is not uploaded again if the connection ends between its last piece and its reply.
+pub(super) const REPEATED_PUSH_SIZE_MAX: usize = 64 << 10;
+
 #[derive(Clone)]
 enum Content {
     Own(Bytes),
@@ -134,6 +137,11 @@ impl Reassembler {
 
     pub fn get_size(&self) -> usize {
         self.0.iter().map(|(_, start)| start.len()).sum()
+    }
+
+    /// Keeps all but the last byte of a completed `frame`, so that its sender can repeat it cheaply.
+    pub fn add_completed_frame(&mut self, frame: &[u8]) {
+        self.0.push((get_transfer_id(frame), frame[..frame.len() - 1].to_vec()));
     }
 
     /// What a new connection tells the sender. The older transfers are dropped.
