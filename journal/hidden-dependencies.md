@@ -54,7 +54,9 @@ That puts a write in doubt whose trigger maintains a search column.
 No index leads to those rows, so each trial scans for them from the table's end. That scan first stopped after 1,023 pages, then after 0.5 s, with which
 a pause of the backend rejected a valid write (2 of 3 tries). It now stops after 16,384 pages. That is a size again, but it decides only between a
 proof and the safe outcome, and gives the same verdict on a slow machine. Without a bound, such a write would wait for ever on a large table.
-Not tried: running the restore rule first, and the trials only if it rejects.
+
+The trials first ran before the rule, for every later write of the backlog. One rejection then took 500 edits of five columns from 0.2 s to 58 s.
+They now run only if the rule would reject the write.
 
 Any `VOLATILE` trigger now counts as writing any row. By itself that rejected the third of the edits A, B (a conflict), A, because the
 device's first edit counted as unseen. So an update by key records its version if it has replaced a seen one and a later write has

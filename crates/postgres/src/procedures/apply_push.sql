@@ -155,7 +155,11 @@ BEGIN
                 IF doubts ? 'rejections' THEN
                     is_in_doubt := muster.is_in_doubt(
                         mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
-                        state -> 'hidden_guards', doubts -> 'rejections', doubts -> 'hidden_writers');
+                        state -> 'hidden_guards', doubts -> 'hidden_writers');
+                    IF NOT is_in_doubt AND state -> 'hidden_guards' ? 'trigger_arguments' THEN
+                        is_in_doubt := true;
+                        write_checks := coalesce(write_checks, '{}') || jsonb_build_object('trigger_arguments', state #> '{hidden_guards,trigger_arguments}');
+                    END IF;
                     IF is_serializable THEN
                         -- The others are traced, so that their versions count as seen for the writes in doubt that follow.
                         write_checks := coalesce(write_checks, '{}') || jsonb_build_object(
@@ -172,6 +176,9 @@ BEGIN
                     EXECUTE state ->> 'constraint_modes_sql';
                 END IF;
                 no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])
+                    WHEN write_checks ? 'trigger_arguments' THEN muster.run_unless_compared(
+                        mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
+                        write_checks, push_device_id)
                     ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offsets[index], write_checks, push_device_id) END;
                 IF no_row_reason IS NOT NULL THEN
                     RAISE '%', no_row_reason USING ERRCODE = 'MU000';

@@ -119,16 +119,12 @@ BEGIN
         WHERE muster.calls_writing_function(statement) OR NOT muster.is_other_row(statement, rejected.arguments, mutation_id, may_share_row.arguments));
 END $$;
 
--- Whether hidden code may connect the mutation with one of `rejections`. `guards` is the result of muster.describe_hidden_guards.
+-- Whether a function's guard or a hidden change may connect the mutation with a rejected write. `guards` is the result of muster.describe_hidden_guards.
 -- `hidden_writers` is that of muster.filter_hidden_writers, or NULL if the device showed each value that the mutation compares.
-CREATE OR REPLACE FUNCTION muster.is_in_doubt(mutation_id bigint, arguments text[], guards jsonb, rejections jsonb, hidden_writers jsonb)
+CREATE OR REPLACE FUNCTION muster.is_in_doubt(mutation_id bigint, arguments text[], guards jsonb, hidden_writers jsonb)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN CASE
-        WHEN guards ? 'has_function' THEN true
-        WHEN muster.may_share_row(mutation_id, arguments, hidden_writers) THEN true
-        WHEN guards -> 'trigger_arguments' IS NULL THEN false
-        ELSE muster.may_compare_in_trigger(mutation_id, arguments, guards -> 'trigger_arguments') END;
+    RETURN (guards ? 'has_function' OR muster.may_share_row(mutation_id, arguments, hidden_writers)) IS TRUE;
 END $$;
 
 -- The time before which a device that showed the position of `basis` had every commit, in Unix microseconds.

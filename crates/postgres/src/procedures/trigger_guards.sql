@@ -174,9 +174,15 @@ BEGIN
     RETURN false;
 END $$;
 
--- Whether one of the arguments with `numbers` may be a version that a trigger compares.
-CREATE OR REPLACE FUNCTION muster.may_compare_in_trigger(mutation_id bigint, arguments text[], numbers jsonb) RETURNS boolean
+-- Has the result of muster.run_mutation, for a write that is in doubt only if a trigger compares one of the `trigger_arguments` of
+-- `checks`. Trials are costly, so they run only if the write meets a row that its device had not seen.
+CREATE OR REPLACE FUNCTION muster.run_unless_compared(mutation_id bigint, arguments text[], checks jsonb, device uuid) RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM jsonb_array_elements(numbers) WHERE NOT muster.is_only_stored(mutation_id, arguments, value::integer));
+    RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
+EXCEPTION WHEN SQLSTATE 'MU004' THEN
+    IF EXISTS (SELECT FROM jsonb_array_elements(checks -> 'trigger_arguments') WHERE NOT muster.is_only_stored(mutation_id, arguments, value::integer)) THEN
+        RAISE;
+    END IF;
+    RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks - 'is_in_doubt' || '{"is_current": true}', device);
 END $$;
