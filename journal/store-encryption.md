@@ -18,9 +18,13 @@ that file system reads WAL headers to claim quota, and combines writes.
 ## Wrong guesses
 
 - The first native VFS crashed. Its file had a `u128`, which needs an alignment of 16, and SQLite gives 8. A constant assertion now checks that.
+- The crate `xts-mode` calls AES once per block. It encrypted 20 MB in 168 ms, and one call per page takes 12 ms. With the crate, a key made a million
+  rows take 3.3 times as long natively and 8 times in Chromium, on a loaded machine. Now it is 1.2 and 3 times. The crate remains as the tests' reference.
 
 ## Not done
 
+- WebAssembly's AES is in software, and a key triples a download's time there.
+- Kotlin was timed only with `xts-mode`, on a loaded machine: 14.8 and 14.4 ms per write, and 1.6 and 3.8 s per million rows.
 - The deterministic simulation, the full-disk reproducers and the fleet run without a key.
 - A conversion reports no progress, and does not release the reserve on a full native disk.
 - Keys are not erased from memory.
