@@ -69,3 +69,25 @@ the restore rule. Its check has a timeout of 3 s, after which it rejects.
 
 New tests, except where they replace old ones. The fleet simulator's runner and report, the cluster library and the unit tests inside
 the crates were only skimmed. The corrections were read, and only that of `find_backup_end` was run.
+
+## The second review
+
+Another model that wrote none of the code read the tests that were changed or deleted after a4530683, up to 83019bcc. It ran no Rust test.
+No change was found to hide a fault. Two record a behaviour that is worse than a user may expect.
+
+| Change | Verdict |
+|---|---|
+| `statement_exceeds_memory_limit_of_set.py` lost its `known_failure` | **The statement is still not shown.** The test now requires the flags that say so, and the limit has moved from the known issues to the display rules |
+| Three scripts of upgrades gained a claim on a joined table | **A change of behaviour**, which the changelog has. The old form of one was run: its mutation of 0.2.0, although declared public, now waits until a deployment. `upgrade_suspends_undeclared_link.py` tests that rule |
+| Two sequences that are behind now collide with 40 or 50 rows, not one | Sound. Run with 1 to 5 collisions, in the target and in a trigger's table: all 10 writes were applied |
+| A trigger fails twice before a wait is logged | Sound: the node repeats a failed write once |
+| The tests of leading writes and of set-based statements are deleted | So is their code. The differential test of shared transactions remains, with a **quarter of its rounds**. `push_differential.rs` gained declared triggers and three migrations. The queue's tests moved to the crate `writes` |
+| The deleted case of an aggregate that reads its target | It did not apply to writes any more, but re-executed queries [repeated that fault](outside-check-0.4.0.md#findings) |
+| `summarize` merges the changes of `write_streams` | **Looser:** these tests no longer see how often or when that row is written. The application's changes keep their order |
+| The overlay's judge counts a refilled row as a member | Sound: the reference database must match the row too. **Looser:** with several writers, the values of such a row are not compared with the prediction |
+| The simulation runs until every branch is reached | It checks the same 600 seeds, and more. **Looser:** a branch may be ten times rarer |
+| Refusals that are now re-executed | They assert the same cause, the access tests also run through re-execution, and the scripts compare with PostgreSQL |
+| Two tests of `schema.rs` accept a retry and an invalidation | The results that they require are the same. The causes rest on reading, by their author too |
+| A stopped uplink lets heartbeats pass | Sound: a device now replaces that connection, which `stalled_upstream_delays_write.py` requires in 2 rounds |
+| Overloads, composite values, lists of keys, trigger versions, seeded histories, Neon, the promise check's history | The same or stricter |
+| The web scenarios also run in Node.js; the fleet's checkers | The same assertions |

@@ -1,9 +1,8 @@
-# An outside check of 0.4.0
+# Two outside checks of 0.4.0
 
-A model that wrote none of the code made this check. It listed the promises of the manual, recorded what `muster device`
-processes sent and received under faults, and compared the records with PostgreSQL. It used debug builds from the release's last hour,
-on one busy machine, with PostgreSQL 15 and one run on 18. Each random test but the comparison of backlogs, the closing of queries
-and the counts ran again on a build from just before the release. The scripts are not kept.
+Each check was made by a model that wrote none of the code. It listed the promises of the manual, recorded what `muster device`
+processes sent and received under faults, and compared the records with PostgreSQL. Both used debug builds on one busy machine, with
+PostgreSQL 15 and one run on 18. The second came after the new write path, shard moves, attachments and re-executed queries.
 
 ## Promises
 
@@ -23,8 +22,65 @@ and the counts ran again on a build from just before the release. The scripts ar
 | Restores | A replay is applied only on older versions, and one with `-- after restore: apply` always | A column to which each write appends its id |
 | | A device that has seen a lost commit waits for the declaration, and no other does | Statuses and verdicts |
 | Access | A device shows no row of another owner | The model of each query |
+| Mutations | A backlog has the outcome of each write alone, and only declared triggers share a transaction | The same SQL, one write per transaction, in a new database |
+| | A write is rejected for its own error, and waits for a lock, a full server or a trigger's `55006` | That SQL's SQLSTATE, at a state at which the write could have run |
+| Shards | A move loses and repeats no row, write or verdict, and empties no list | The tables and results of that database |
+| Attachments | The file of an accepted write is kept, and no other tenant can read or name it | The digests that a new device downloads |
+| Re-executed queries | A result is one snapshot, follows every change, shows each write once, and has no row of another owner | PostgreSQL's own result |
 
-## Runs
+The first check covered the rows up to Access. The second covered the others, Guarantees, Writes without damage, and part of the display rules.
+
+## The second check
+
+### Runs
+
+The first line is [the outside check](../docs/contributing/outside-check.md). The other scripts are not kept, except as the reproducers below.
+
+| Test | Size | Faults |
+|---|---|---|
+| Two shards with standbys, 4 nodes, and 6 devices, one of 0.3.0 | 6 runs on 4 builds: 12,574 writes of devices, 3,045 SQL commits, 56,297 results, 316 files read | 160 on nodes, links and databases, also full servers and unreplicated commits; 197 kills of devices; 54 moves, whose command was killed at random |
+| One shard with a standby and 3 nodes, against a model of 14 queries with pending writes | 4 runs with 6 to 12 devices, one of 0.3.0: 5,052 writes, 50,827 results | Kills, pauses, cuts, crashes and failovers |
+| Re-executed queries | 29 forms after each of 40 changes, 20 kinds of source, 52 attempts to read another owner's rows, and 260 increments on a lagging result | Restarts |
+| Edits after a rejected one | 4 forms in 7 histories around a move, 10 kinds of lagging result, and 4 triggers that refuse without an error | |
+| Another tenant's hash | 5 forms of column and cast with 4 spellings, from a device of each release | |
+
+The new checker reported each of 14 faults that were planted in a record.
+
+### Findings
+
+No run lost, repeated or reordered a write, lost a file or emptied a list. Each load settled within 18 s. The loads found one
+of these faults and the sign of another. The rest came from directed cases.
+
+| Finding | Test | State |
+|---|---|---|
+| The edit after a rejected one overwrote another writer, if a trigger kept another table's old values for a stale version. | `trigger_keeps_other_table_overwrites.py` | Fixed |
+| The first fix missed a column of the statement's own row, a history with two trials, and a conflict marker. | `trigger_hides_comparison_from_trials.py` | Fixed and checked again |
+| It also overwrote a version that a lagging re-executed result had not shown, because the result's position advanced without it. | `lagging_reexecuted_result_hides_newer_version.py` | Fixed and checked again |
+| It also overwrote one that a cached list lacked, if no argument was a shown value. | `edit_without_key_is_dated_by_newer_list.py` | **Open** |
+| A re-executed query stayed `current` and outdated, and could read other owners' rows, through the functions of an aggregate. A cast to `json` left it outdated too. | `aggregate_reads_table.py` | Fixed and checked again |
+| A grouped query behind a rejection showed a reassigned job, and jobs that the device had deleted. 0.3.0 showed the right rows. | `incomplete_total_keeps_deleted_row.py` | **Open** |
+| After one rejection, 500 edits of 5 columns with an audit trigger took 58 s of the database's CPU, against 0.2 s without it and 0.8 s on 0.3.0. | `rejection_multiplies_cost_of_trigger_backlog.py` | See [the cost of trials](hidden-dependencies.md) |
+| A pause of 0.7 s in the backend rejected a valid write as `claims_changed`, in 2 of 3 attempts. A held lock made it wait. | None | Fixed and checked again. The search now ends after 128 MB, so in a larger table such a write can always be rejected. |
+| A node does not notice every table that a function's declaration omits. | None | Documented |
+| During a move, the target accepts a plain SQL write of the key. The comparison then failed, as it should. A write after the comparison was not tried. | None | A writer must follow `muster.shard_keys` |
+
+### What the checkers flagged wrongly
+
+- The first run's SQL writer tried both shards, and so wrote to the target of a move. That run is not counted.
+- The older checker flagged 27 other results. Each was the first, `stale` result of a reopened query. The four whose rows were traced follow the display rules.
+- The lagging re-executed result and the cached list were first reported as one fault. A control with the row's key told them apart.
+
+### Not covered
+
+The web, Node.js and Kotlin SDKs, encrypted stores, S3 and orphans, restores (also with a re-executed result or during a move),
+cancelled moves, revocations, row-level security, overload, full disks, wrong clocks, and more than 12 devices. No key had over 3,000 rows.
+In the sharded load the writes of a region take turns, and a write in doubt is nearly always rejected, so it cannot show a wrong basis.
+
+## The first check
+
+Each random test but the comparison of backlogs, the closing of queries and the counts ran again on its last build. Its scripts are not kept.
+
+### Runs
 
 | Test | Size | Faults |
 |---|---|---|
@@ -42,7 +98,7 @@ The checkers can fail. The load's checker reported planted duplicate, missing an
 outdated results. The restores' checker reported a planted duplicate and a planted overwrite. The test of versioned edits found 16 overwrites
 on a build without the rule for functions and triggers.
 
-## Findings
+### Findings
 
 | Finding | State in the last build |
 |---|---|
@@ -58,7 +114,7 @@ on a build without the rule for functions and triggers.
 
 No run lost, repeated or reordered a write, or emptied a list. Each load settled within 3 s.
 
-## What the checkers flagged wrongly
+### What the checkers flagged wrongly
 
 - The load's checker still flags 25 results, which it compares with one state. Each awaits confirmation or is `stale` behind a
   rejection. The dozen that were read follow the display rules, or come from a reopened query whose earlier rows the checker expected to stay.
@@ -66,7 +122,7 @@ No run lost, repeated or reordered a write, or emptied a list. Each load settled
 - A report whose stored arguments were damaged kept its code and had null arguments. The checker expected the code `damaged`.
 - After a repeated restore, the first checker took the order of the previous replay for the order of the first decisions.
 
-## Not covered
+### Not covered
 
 The web and Kotlin SDKs, shards, revocations, row-level security, the access check's refusals, overload, full disks, wrong clocks,
 schema changes, and more than 6 devices. Only 54 results tested the prefix of an incomplete list. Restores ran without standbys.
