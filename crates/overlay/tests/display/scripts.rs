@@ -175,3 +175,9 @@ test_scripts! {
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
 }
+
+// This shows an open bug: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
+test_scripts! {
+    #[should_panic(expected = "rule: Flicker")]
+    reopened_window_keeps_the_spare_row_that_had_moved_up,
+}
