@@ -62,6 +62,22 @@ The log also saves a real device a page of its WAL for each changed row. Its mer
 A query's rare parts are now boxed, and a light device's queue has a cache of 8 pages. Not tried: one runtime per thread, so that a device stays on one core and frees its own memory,
 and sharing compiled queries and the memberships' indexes between devices.
 
+## On an idle machine
+
+A 32-core AMD EPYC, three alternating runs of release builds, without and with all these changes. The figures are medians, in memory and without the store.
+
+| | Before | After |
+|---|---|---|
+| A checkpoint of one stock row under 1,000 pending writes | 11.9, 11.3, 12.9 ms | 0.41, 0.40, 0.40 ms |
+| One with a rejection | 143, 143, 169 ms | 83, 75, 80 ms |
+| An insert beside a hashed count, with 500 pending writes | 2.3, 2.3, 2.4 ms | 47, 28, 60 us |
+| The same with 700 before, and 50,000 after | 3.3, 3.4, 3.4 ms | 34, 34, 34 us |
+
+With 50,000 pending writes, the nine pairs of three forms took 27 to 103 us. The other nine forms were not run at that size.
+
+One storm of 2,000 of 4,000 devices had no violation. The devices took 79 s of CPU, which is 58% of their cores, and the slowest 1% spent 27 ms on frames. Most of the fall from 139 s is the node's:
+with its new write path and without these changes, other runs took 81 to 142 s. The largest process had 2.6 MB per light device, so **2 MB is missed**.
+
 ## One fsync for a write
 
 Not built. A write has four: the WAL's header, the commit, the WAL again, and the file. The last two move the write out of the WAL, where a damaged frame
