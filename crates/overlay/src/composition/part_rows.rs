@@ -78,12 +78,13 @@ impl PartReader {
         let missing = (!is_complete).then(|| Tuple {
             values: vec![Value::Unknown; self.column_count + self.rank_keys.len()],
             new_key_columns: self.key_field.into_iter().collect(),
+            is_missing: true,
             ..Tuple::default()
         });
         // The order of the overlay's lists varies.
         let tuples = named.chain(unnamed).chain(missing).map(|tuple| {
             let mut key = tuple.encode_columns(&Vec::from_iter(0..tuple.values.len()));
-            key.push(u8::from(tuple.new_key_columns.is_empty()));
+            key.extend([tuple.new_key_columns.is_empty(), tuple.is_missing].map(u8::from));
             key.extend(b"undecided");
             let (sort_key, role) = (Vec::new(), Role::Undecided);
             (key.clone(), Tuple { key, sort_key, is_pending: true, role, ..tuple })

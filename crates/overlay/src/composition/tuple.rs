@@ -42,6 +42,8 @@ pub(super) struct Tuple {
     /// That of `partners` in the tuple to which it is joined: its group may lack members.
     pub siblings: Uncertainty,
     pub role: Role,
+    /// It is undecided because its part is incomplete, which the result reports.
+    pub is_missing: bool,
 }
 
 /// Only a `Row` reaches the result. The others mark what is computed from several rows.
@@ -114,6 +116,7 @@ impl Tuple {
             outer_key: self.outer_key.clone(),
             is_pending: true,
             role: Role::Undecided,
+            is_missing: self.is_missing,
             ..Self::default()
         }
     }

@@ -69,7 +69,7 @@ impl UnknownKeys {
     ) -> Result<()> {
         let mut pattern = create_pattern(tuple, keys, parameters)?;
         // A tuple that is in no group must differ from the one with its key too.
-        pattern.extend((!tuple.is_row()).then_some(None));
+        pattern.extend((!tuple.is_row()).then(|| tuple.is_missing.then(Vec::new)));
         self.patterns.entry(pattern).or_default().count_change(true, is_added);
         Ok(())
     }
@@ -92,14 +92,15 @@ impl UnknownKeys {
         self.has_pattern(member, keys, parameters, |pattern, group| pattern != group)
     }
 
-    /// The same for the undecided tuples alone.
+    /// The same for the undecided tuples alone. An incomplete result may lack a group, so the rows that
+    /// a part lacks are no reason to keep one that the device has emptied.
     pub fn has_undecided_member(
         &self,
         member: &Tuple,
         keys: &[Expr],
         parameters: &[Value],
     ) -> Result<bool> {
-        self.has_pattern(member, keys, parameters, |pattern, group| pattern.len() > group.len())
+        self.has_pattern(member, keys, parameters, |pattern, group| pattern.get(group.len()) == Some(&None))
     }
 
     fn has_pattern(
