@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     require_promise(cluster.run_sql("SELECT body FROM profiles") == "office", f"the office's text is overwritten; the rejections are {codes}")
 
 
-run_reproducer(check, known_failure="the office's text is overwritten")
+run_reproducer(check)

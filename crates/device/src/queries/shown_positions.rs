@@ -76,44 +76,38 @@ impl Queries {
     pub fn find_shown_position(&self, mutation: &Mutation) -> Option<Position> {
         let newest = self.store.load_newest_checkpoint().ok().map(|own| own.position);
         let is_older = |position: Position| Some(position.epoch) != newest.map(|own| own.epoch);
-        let older = self.iter_source_positions(mutation, is_older, may_come_from);
+        let is_argument = |shown: &Value| {
+            (mutation.plan.parameters.iter().zip(&mutation.parameters)).any(|(parameter, value)| {
+                !parameter.is_claim && has_scalar(value, &|own| may_come_from(own, shown))
+            })
+        };
+        let has_argument = |row: &[Value]| row.iter().any(|own| has_scalar(own, &is_argument));
+        let older = self.iter_shown_results().filter_map(|(result, position)| {
+            // The application may have read the pages of a large set that `rows` omits.
+            (is_older(position)
+                && (result.large_set.is_some() && result.row_count > result.rows.len() as u64
+                    || result.rows.iter_rows().any(|row| has_argument(row.get_values()))))
+            .then_some(position)
+        });
         older.max_by_key(|own| (own.epoch, own.lsn)).or(newest)
     }
 
-    /// The LSN of the oldest result that has an argument, which is at most that of `shown`. It is 0 if
-    /// that result has an earlier epoch.
-    pub fn find_oldest_lsn(&self, mutation: &Mutation, shown: Position) -> u64 {
+    /// The LSN of the oldest open or lately closed result, which is at most that of `shown`. It is 0 if
+    /// that result has an earlier epoch. An application can compute a version from any of them.
+    pub fn find_oldest_lsn(&self, shown: Position) -> u64 {
         // A re-executed result can lack commits from before its checkpoint's position.
         let mut shown_queries = self.by_id.values().filter(|query| query.shown.is_some());
         if self.has_closed_reexecuted_query || shown_queries.any(|query| self.is_reexecuted(query))
         {
             return 0;
         }
-        let is_older = |own: Position| (own.epoch, own.lsn) < (shown.epoch, shown.lsn);
-        // A row can be named by a uuid, while the application computes its version.
-        let is_source = |argument: &Value, shown: &Value| {
-            may_come_from(argument, shown)
-                || matches!(argument, Value::Uuid(_)) && argument == shown
-        };
-        let older = self.iter_source_positions(mutation, is_older, is_source);
-        older
-            .map(|own| if own.epoch == shown.epoch { own.lsn } else { 0 })
-            .min()
-            .unwrap_or(shown.lsn)
+        let positions = self.iter_shown_results().map(|(_, position)| position);
+        let lsns = positions.filter(|own| own.epoch <= shown.epoch);
+        lsns.map(|own| if own.epoch == shown.epoch { own.lsn } else { 0 }).fold(shown.lsn, u64::min)
     }
 
-    /// The positions that pass `filter`, of the open and lately closed results with a value that `is_source` of an argument.
-    fn iter_source_positions(
-        &self,
-        mutation: &Mutation,
-        filter: impl Fn(Position) -> bool,
-        is_source: impl Fn(&Value, &Value) -> bool,
-    ) -> impl Iterator<Item = Position> {
-        let is_argument = move |shown: &Value| {
-            (mutation.plan.parameters.iter().zip(&mutation.parameters)).any(|(parameter, value)| {
-                !parameter.is_claim && has_scalar(value, &|own| is_source(own, shown))
-            })
-        };
+    /// The open and lately closed results, with their positions.
+    fn iter_shown_results(&self) -> impl Iterator<Item = (&Arc<QueryResult>, Position)> {
         // A checkpoint that changes no row does not replace the result.
         let open = self.by_id.values().filter_map(|query| {
             let (result, confirmed) =
@@ -123,17 +117,8 @@ impl Queries {
         let closed = self.closed_results.iter().filter(|(key, _)| {
             self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())
         });
-        open.chain(closed.map(|(_, result)| (result, result.position))).filter_map(
-            move |(result, position)| {
-                let position = position.filter(|&own| filter(own))?;
-                let has_argument =
-                    |row: &[Value]| row.iter().any(|own| has_scalar(own, &is_argument));
-                // The application may have read the pages of a large set that `rows` omits.
-                (result.large_set.is_some() && result.row_count > result.rows.len() as u64
-                    || result.rows.iter_rows().any(|row| has_argument(row.get_values())))
-                .then_some(position)
-            },
-        )
+        let results = open.chain(closed.map(|(_, result)| (result, result.position)));
+        results.filter_map(|(result, position)| Some((result, position?)))
     }
 }
 
