@@ -56,9 +56,9 @@ of these faults and the sign of another. The rest came from directed cases.
 | The edit after a rejected one overwrote another writer, if a trigger kept another table's old values for a stale version. | `trigger_keeps_other_table_overwrites.py` | Fixed |
 | The first fix missed a column of the statement's own row, a history with two trials, and a conflict marker. | `trigger_hides_comparison_from_trials.py` | Fixed and checked again |
 | It also overwrote a version that a lagging re-executed result had not shown, because the result's position advanced without it. | `lagging_reexecuted_result_hides_newer_version.py` | Fixed and checked again |
-| It also overwrote one that a cached list lacked, if no argument was a shown value. | `edit_without_key_is_dated_by_newer_list.py` | **Open** |
+| It also overwrote one that a cached list lacked, if no argument was a shown value. | `edit_without_key_is_dated_by_newer_list.py` | Fixed after the last build |
 | A re-executed query stayed `current` and outdated, and could read other owners' rows, through the functions of an aggregate. A cast to `json` left it outdated too. | `aggregate_reads_table.py` | Fixed and checked again |
-| A grouped query behind a rejection showed a reassigned job, and jobs that the device had deleted. 0.3.0 showed the right rows. | `incomplete_total_keeps_deleted_row.py` | **Open** |
+| A grouped query behind a rejection showed a reassigned job, and jobs that the device had deleted. 0.3.0 showed the right rows. | `incomplete_total_keeps_deleted_row.py` | The deleted jobs are fixed after the last build. The reassigned one is **open** |
 | After one rejection, 500 edits of 5 columns with an audit trigger took 58 s of the database's CPU, against 0.2 s without it and 0.8 s on 0.3.0. | `rejection_multiplies_cost_of_trigger_backlog.py` | See [the cost of trials](hidden-dependencies.md) |
 | A pause of 0.7 s in the backend rejected a valid write as `claims_changed`, in 2 of 3 attempts. A held lock made it wait. | None | Fixed and checked again. The search now ends after 128 MB, so in a larger table such a write can always be rejected. |
 | A node does not notice every table that a function's declaration omits. | None | Documented |

@@ -1,37 +1,9 @@
 """One rejection does not multiply the cost of the later writes with a trigger, if nobody else has changed their rows.
 
-A sequence counts the trigger's calls.
 Control: no write is rejected.
 """
 
-from access_support import wait_for_verdicts
-from harness import OWN_ROW, require_promise, run_reproducer
+from harness import run_reproducer
+from trial_cost_support import check_call_count
 
-WRITE_COUNT = 10
-SCHEMA = f"""
-CREATE TABLE jobs (id int PRIMARY KEY, owner_id int NOT NULL, title text CHECK (title <> ''), note text, code text, priority int, minutes int,
-    updated_at timestamptz);
-INSERT INTO jobs SELECT n, 1 FROM generate_series(1, {WRITE_COUNT}) AS n;
-CREATE SEQUENCE calls;
-CREATE FUNCTION set_updated_at() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('calls'); NEW.updated_at := now(); RETURN NEW; END $$;
-CREATE TRIGGER set_updated_at BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION set_updated_at();
-"""
-VALUES = {"title": "Pump 7 leaks", "note": "Seal 2 replaced", "code": "R12", "priority": 7, "minutes": 45}
-QUERIES = {"jobs": "SELECT id, title FROM jobs WHERE owner_id = :auth_owner_id ORDER BY id"}
-MUTATIONS = {"edit_job": f"UPDATE jobs SET {', '.join(f'{name} = :{name}' for name in VALUES)} {OWN_ROW}"}
-
-
-def check(cluster, has_trigger):
-    cluster.start(SCHEMA, QUERIES, MUTATIONS)
-    cluster.wait_for_value("SELECT max(marked_at) > min(marked_at) + '1 s' FROM muster.position_times", "t")
-    device = cluster.open_device("jobs")
-    device.set_online(False)
-    for job_id in range(1, WRITE_COUNT + 1):
-        device.run_mutation("edit_job", id=job_id, **VALUES | ({"title": ""} if has_trigger and job_id == 1 else {}))
-    device.set_online(True)
-    assert len(wait_for_verdicts(device)) == has_trigger, device.get_rejections()
-    call_count = int(cluster.run_sql("SELECT last_value FROM calls"))
-    require_promise(call_count <= 4 * WRITE_COUNT, f"the trigger has run {call_count} times for {WRITE_COUNT} writes")
-
-
-run_reproducer(check)
+run_reproducer(lambda cluster, has_trigger: check_call_count(cluster, has_trigger, "SELECT"))
