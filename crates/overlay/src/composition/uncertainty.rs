@@ -100,7 +100,9 @@ impl UnknownKeys {
         keys: &[Expr],
         parameters: &[Value],
     ) -> Result<bool> {
-        self.has_pattern(member, keys, parameters, |pattern, group| pattern.get(group.len()) == Some(&None))
+        self.has_pattern(member, keys, parameters, |pattern, group| {
+            pattern.get(group.len()) == Some(&None)
+        })
     }
 
     fn has_pattern(
