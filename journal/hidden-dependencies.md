@@ -57,7 +57,7 @@ proof and the safe outcome, and gives the same verdict on a slow machine. Withou
 
 The trials first ran before the rule, for every later write of the backlog. One rejection then took 500 edits of five columns from 0.2 s to 58 s.
 They now run only if the rule would reject the write, which takes 7.4 s (one run). If every row has changed, it got worse: 180 ms a write, half of it
-in planning `resolve_argument_type` anew, which now has a generic plan.
+in `resolve_argument_type`. I blamed the transaction's custom plans, but a generic plan for that function gained nothing.
 
 Any `VOLATILE` trigger now counts as writing any row. By itself that rejected the third of the edits A, B (a conflict), A, because the
 device's first edit counted as unseen. So an update by key records its version if it has replaced a seen one and a later write has

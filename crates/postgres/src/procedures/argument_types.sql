@@ -7,7 +7,7 @@
 -- The type for one occurrence of a parameter. Numbers convert exactly, and so does text, but a wider
 -- type would show the rounding of a float.
 CREATE OR REPLACE FUNCTION muster.resolve_argument_type(parameter_use jsonb) RETURNS text
-LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
     compiled regtype := to_regtype(parameter_use ->> 'type');
     current record;
