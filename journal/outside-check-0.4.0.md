@@ -38,13 +38,13 @@ The first line is [the outside check](../docs/contributing/outside-check.md). Th
 
 | Test | Size | Faults |
 |---|---|---|
-| Two shards with standbys, 4 nodes, and 6 devices, one of 0.3.0 | 6 runs on 4 builds: 12,574 writes of devices, 3,045 SQL commits, 56,297 results, 316 files read | 160 on nodes, links and databases, also full servers and unreplicated commits; 197 kills of devices; 54 moves, whose command was killed at random |
-| One shard with a standby and 3 nodes, against a model of 14 queries with pending writes | 4 runs with 6 to 12 devices, one of 0.3.0: 5,052 writes, 50,827 results | Kills, pauses, cuts, crashes and failovers |
+| Two shards with standbys, 4 nodes, and 6 devices, one of 0.3.0 | 10 runs on 8 builds: 20,205 writes of devices, 4,832 SQL commits, 94,400 results, 477 files read | 241 on nodes, links and databases, also full servers and unreplicated commits; 297 kills of devices; 81 moves, whose command was killed at random |
+| One shard with a standby and 3 nodes, against a model of 14 queries with pending writes | 6 runs with 6 to 12 devices, one of 0.3.0: 7,381 writes, 78,021 results | Kills, pauses, cuts, crashes and failovers |
 | Re-executed queries | 29 forms after each of 40 changes, 20 kinds of source, 52 attempts to read another owner's rows, and 260 increments on a lagging result | Restarts |
 | Edits after a rejected one | 4 forms in 7 histories around a move, 10 kinds of lagging result, and 4 triggers that refuse without an error | |
 | Another tenant's hash | 5 forms of column and cast with 4 spellings, from a device of each release | |
 
-The new checker reported each of 14 faults that were planted in a record.
+The last sharded run was on ddad45c4, and the last of the other load on 9d436fb4. The new checker reported each of 14 faults that were planted in a record.
 
 ### Findings
 
@@ -56,10 +56,10 @@ of these faults and the sign of another. The rest came from directed cases.
 | The edit after a rejected one overwrote another writer, if a trigger kept another table's old values for a stale version. | `trigger_keeps_other_table_overwrites.py` | Fixed |
 | The first fix missed a column of the statement's own row, a history with two trials, and a conflict marker. | `trigger_hides_comparison_from_trials.py` | Fixed and checked again |
 | It also overwrote a version that a lagging re-executed result had not shown, because the result's position advanced without it. | `lagging_reexecuted_result_hides_newer_version.py` | Fixed and checked again |
-| It also overwrote one that a cached list lacked, if no argument was a shown value. | `edit_without_key_is_dated_by_newer_list.py` | Fixed after the last build |
+| It also overwrote one that a cached list lacked, if no argument was a shown value. | `edit_without_key_is_dated_by_newer_list.py` | Fixed and checked again |
 | A re-executed query stayed `current` and outdated, and could read other owners' rows, through the functions of an aggregate. A cast to `json` left it outdated too. | `aggregate_reads_table.py` | Fixed and checked again |
-| A grouped query behind a rejection showed a reassigned job, and jobs that the device had deleted. 0.3.0 showed the right rows. | `incomplete_total_keeps_deleted_row.py` | The deleted jobs are fixed after the last build. The reassigned one is **open** |
-| After one rejection, 500 edits of 5 columns with an audit trigger took 58 s of the database's CPU, against 0.2 s without it and 0.8 s on 0.3.0. | `rejection_multiplies_cost_of_trigger_backlog.py` | See [the cost of trials](hidden-dependencies.md) |
+| A grouped query behind a rejection showed a reassigned job, and jobs that the device had deleted. 0.3.0 showed the right rows. One load also kept a deleted job without any rejection, in a reopened query whose totals were all unknown. That was not reduced. | `incomplete_total_keeps_deleted_row.py` | Deleted jobs now leave, in 8 directed cases and one load. The reassigned one is **open** |
+| After one rejection, 500 edits of 5 columns with an audit trigger took 58 s of the database's CPU, against 0.2 s without it and 0.8 s on 0.3.0. | `rejection_multiplies_cost_of_trigger_backlog.py` | Now 7 s. **Open:** 30 s if the office has changed 100 of the rows (`rejection_multiplies_cost_of_contested_backlog.py`). Each is one run. |
 | A pause of 0.7 s in the backend rejected a valid write as `claims_changed`, in 2 of 3 attempts. A held lock made it wait. | None | Fixed and checked again. The search now ends after 128 MB, so in a larger table such a write can always be rejected. |
 | A node does not notice every table that a function's declaration omits. | None | Documented |
 | During a move, the target accepts a plain SQL write of the key. The comparison then failed, as it should. A write after the comparison was not tried. | None | A writer must follow `muster.shard_keys` |
@@ -67,12 +67,12 @@ of these faults and the sign of another. The rest came from directed cases.
 ### What the checkers flagged wrongly
 
 - The first run's SQL writer tried both shards, and so wrote to the target of a move. That run is not counted.
-- The older checker flagged 27 other results. Each was the first, `stale` result of a reopened query. The four whose rows were traced follow the display rules.
+- The older checker flagged 41 other results. All were `stale`. One was an open query's at a rejection, and each other one the first of a reopened query. The four whose rows were traced follow the display rules, and the rest were not traced.
 - The lagging re-executed result and the cached list were first reported as one fault. A control with the row's key told them apart.
 
 ### Not covered
 
-The web, Node.js and Kotlin SDKs, encrypted stores, S3 and orphans, restores (also with a re-executed result or during a move),
+The web, Node.js and Kotlin SDKs, encrypted stores, S3 and orphans, restores (but for two histories with a lagging re-executed result, whose edits were rightly `superseded`),
 cancelled moves, revocations, row-level security, overload, full disks, wrong clocks, and more than 12 devices. No key had over 3,000 rows.
 In the sharded load the writes of a region take turns, and a write in doubt is nearly always rejected, so it cannot show a wrong basis.
 
