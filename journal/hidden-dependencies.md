@@ -49,7 +49,8 @@ the values seemed to put every stock trigger in doubt. An outside check then ove
 in every one of three or more trials. That keeps a stock level out of doubt, and not a flag such as `is_low` that a trial happens to flip.
 The same check broke that rule within minutes, in three ways: an unassigned column of the statement's own row, an inserted row with only two trials, and a
 stale branch that writes the argument into the text. So the own row counts too, a third value is sought, and text in an updated row may not differ at all.
-That puts a write in doubt whose trigger maintains a search column.
+That puts a write in doubt whose trigger maintains a search column. The promise check then found valid edits rejected, because its history trigger
+stores the WAL position, which advanced between only some trials. A column of an inserted row is now ignored if a repeat of the first trial changes it.
 
 No index leads to those rows, so each trial scans for them from the table's end. That scan first stopped after 1,023 pages, then after 0.5 s, with which
 a pause of the backend rejected a valid write (2 of 3 tries). It now stops after 16,384 pages. That is a size again, but it decides only between a

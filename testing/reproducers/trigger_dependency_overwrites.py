@@ -1,7 +1,7 @@
 """The edit after a rejected one overwrites no other writer, whatever the format of a version that only a trigger compares.
 
 In `siblings`, a BEFORE trigger of row 2 raises the revision of row 1. The columns of `plain` are no versions, so its edits are
-applied although the office has changed the row.
+applied although the office has changed the row, and although `audit.second` advances in only some trials.
 Control: the office edits nothing and every write is valid, so each is applied.
 """
 
@@ -42,7 +42,8 @@ CREATE TRIGGER raise_revision BEFORE UPDATE ON siblings FOR EACH ROW WHEN (NEW.i
 CREATE TABLE plain (id int PRIMARY KEY, owner_id int NOT NULL, body text, title text, status text CHECK (status IN ('open', 'done')),
     priority int CHECK (priority BETWEEN 3 AND 5), stage stage, tags text[], form jsonb, due_on date, updated_at timestamptz);
 INSERT INTO plain (id, owner_id, status, priority) VALUES (1, 1, 'open', 3);
-CREATE TABLE audit (id serial, content jsonb);
+CREATE SEQUENCE ticks;
+CREATE TABLE audit (id serial, content jsonb, second bigint DEFAULT nextval('ticks') / 2);
 CREATE FUNCTION record_audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
     NEW.updated_at := clock_timestamp(); INSERT INTO audit (content) VALUES (to_jsonb(NEW)); RETURN NEW; END $$;
 CREATE TRIGGER record_audit BEFORE UPDATE ON plain FOR EACH ROW EXECUTE FUNCTION record_audit();

@@ -24,7 +24,8 @@ fn list_numbers(config: &Config) -> Vec<(&'static str, String)> {
 /// Returns the range that the refusal of a huge value names.
 fn find_range(config: &Config, table: &str, key: &str) -> [u64; 2] {
     let mut json = json!(config);
-    json[table][key] = json!(if key.contains("_ms") { u64::MAX } else { u32::MAX.into() });
+    let is_duration = key.contains("_ms") && !key.ends_with("_per_s");
+    json[table][key] = json!(if is_duration { u64::MAX } else { u32::MAX.into() });
     let message =
         serde_json::from_value::<Config>(json).unwrap().validate().unwrap_err().to_string();
     assert_contains(&message, &format!("{table}.{key} = "));

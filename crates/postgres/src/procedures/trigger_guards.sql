@@ -65,6 +65,7 @@ DECLARE
     failed_table text;
     failed_type text;
     failed_constraint text;
+    failure_detail text;
 BEGIN
     is_invalid := true;
     EXECUTE format('SELECT %L::%s', arguments[number], type_name);
@@ -87,12 +88,21 @@ WHEN SQLSTATE 'MU100' THEN
 WHEN lock_not_available OR insufficient_resources THEN
     RAISE;
 WHEN OTHERS OR assert_failure THEN
-    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_type = PG_DATATYPE_NAME, failed_constraint = CONSTRAINT_NAME;
+    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_type = PG_DATATYPE_NAME, failed_constraint = CONSTRAINT_NAME,
+        failure_detail = PG_EXCEPTION_DETAIL;
+    -- A guard can raise this code too. PostgreSQL's own conflict has a detail that is never translated, and the write is repeated.
+    IF SQLSTATE = '40001' AND starts_with(failure_detail, 'Reason code: ') THEN
+        RAISE;
+    END IF;
     written_values := NULL;
     is_invalid := is_invalid OR failed_constraint <> '' AND (failed_type <> '' OR EXISTS (
         SELECT FROM pg_class, jsonb_array_elements(statements) AS own
         WHERE relname = failed_table::name AND coalesce(pg_partition_root(oid), oid) = to_regclass(own ->> 'table')));
 END $$;
+
+-- The statement or table in the name of a written column.
+CREATE OR REPLACE FUNCTION muster.get_name_prefix(name text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN split_part(name, ' ', 1) || ' ' || split_part(name, ' ', 2);
 
 -- Whether each of `column_values` is a number, a time, a uuid or null.
 CREATE OR REPLACE FUNCTION muster.are_amounts_or_stamps(column_values jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
@@ -103,19 +113,19 @@ BEGIN
             WHERE muster.are_successive_values(array_fill(value #>> '{}', '{3}'), name)));
 END $$;
 
--- Whether a comparison may account for a column outside `assigned_names` in `outcomes`, the trials of different arguments. It has
+-- Whether a comparison may account for a column outside `ignored_names` in `outcomes`, the trials of different arguments. It has
 -- two results, whereas an audit row, a total or a clock differs in every trial. In an updated row, only an amount or a stamp may
 -- differ at all. Two trials cannot show the difference, and suffice only for inserted rows, and only if they `are_all`.
-CREATE OR REPLACE FUNCTION muster.may_show_comparison(outcomes jsonb[], assigned_names text[], updated_prefixes text[], are_all boolean)
+CREATE OR REPLACE FUNCTION muster.may_show_comparison(outcomes jsonb[], ignored_names text[], updated_prefixes text[], are_all boolean)
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN EXISTS (
-        SELECT FROM (SELECT jsonb_object_keys(own) FROM unnest(outcomes) AS own EXCEPT SELECT unnest(assigned_names)) AS names (name),
+        SELECT FROM (SELECT jsonb_object_keys(own) FROM unnest(outcomes) AS own EXCEPT SELECT unnest(ignored_names)) AS names (name),
         LATERAL (SELECT array_agg(DISTINCT coalesce(own -> name, 'null')) FROM unnest(outcomes) AS own) AS found (column_values)
         WHERE CASE
             WHEN cardinality(column_values) = 1 THEN false
             WHEN cardinality(column_values) < cardinality(outcomes) THEN true
-            WHEN split_part(name, ' ', 1) || ' ' || split_part(name, ' ', 2) <> ALL (updated_prefixes) THEN cardinality(outcomes) = 2 AND NOT are_all
+            WHEN muster.get_name_prefix(name) <> ALL (updated_prefixes) THEN cardinality(outcomes) = 2 AND NOT are_all
             -- A clock differs between two trials whatever their arguments.
             ELSE EXISTS (SELECT FROM unnest(column_values) AS own WHERE NOT muster.are_amounts_or_stamps(own)
                          OR cardinality(outcomes) = 2 AND (NOT are_all OR own @? '$[*] ? (@.type() == "number")')) END);
@@ -135,7 +145,7 @@ DECLARE
     substitute text;
     own_names text[];
     other_names text[];
-    assigned_names text[];
+    ignored_names text[];
     original record;
     attempt record;
     outcomes jsonb[];
@@ -144,7 +154,7 @@ BEGIN
         RETURN substitutes IS NOT NULL;
     END IF;
     SELECT array_agg(name) FILTER (WHERE own -> 'inserted_arguments' -> key = to_jsonb(number)),
-           array_agg(name) FILTER (WHERE NOT value @> to_jsonb(number)), array_agg(name) INTO own_names, other_names, assigned_names
+           array_agg(name) FILTER (WHERE NOT value @> to_jsonb(number)), array_agg(name) INTO own_names, other_names, ignored_names
     FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index), jsonb_each(own -> 'assigned_parameters'),
          concat_ws(' ', 'statement', index, key) AS name;
     original := muster.run_guard_trial(mutation_id, arguments, number, type_name);
@@ -165,9 +175,18 @@ BEGIN
             END IF;
             outcomes := outcomes || attempt.written_values;
         END LOOP;
-        IF cardinality(outcomes) > 1 AND NOT muster.may_show_comparison(outcomes, assigned_names, original.updated_prefixes, round = 2) THEN
-            RETURN true;
-        END IF;
+        FOR pass IN 1 .. CASE WHEN cardinality(outcomes) > 1 THEN 2 ELSE 0 END LOOP
+            -- A column of an inserted row that differs for the same argument has something else, such as a clock in seconds.
+            IF pass = 2 THEN
+                attempt := muster.run_guard_trial(mutation_id, arguments, number, type_name);
+                ignored_names := ignored_names || ARRAY(
+                    SELECT name FROM unnest(muster.list_differences(original.written_values, attempt.written_values)) AS name
+                    WHERE muster.get_name_prefix(name) <> ALL (original.updated_prefixes));
+            END IF;
+            IF NOT muster.may_show_comparison(outcomes, ignored_names, original.updated_prefixes, round = 2) THEN
+                RETURN true;
+            END IF;
+        END LOOP;
         EXIT WHEN cardinality(outcomes) > 2 OR round = 2;
         substitutes := ARRAY(SELECT unnest(muster.list_nearby_values(statements, number, arguments[number])) EXCEPT SELECT unnest(substitutes));
     END LOOP;
