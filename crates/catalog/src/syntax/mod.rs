@@ -328,6 +328,8 @@ fn run_parser<T>(
     text: &StatementText,
     parse: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
 ) -> Result<T> {
+    // The parser grows its stack below this size. Without optimisation, one subquery's frames exceed the default.
+    recursive::set_minimum_stack_size(512 << 10);
     let mut parser = Parser::new(&PostgreSqlDialect {})
         .with_tokens_with_locations(mark_column_names(&text.tokens));
     let result = parse(&mut parser).and_then(|tree| match parser.peek_token() {
