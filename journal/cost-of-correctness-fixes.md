@@ -3,7 +3,7 @@
 The fixes since release 5416902 make a Wicklow storm take 2.2 times as long, backlogs of 500 writes 2.5 times, and a write on the device 2.4 times,
 by the medians. The `peer` application, which has no triggers, is as fast as before.
 
-The storm and the backlogs were [repeated on 3d0c947](../docs/performance.md#a-storm-on-one-machine), with 0 violations: 2.9 and 2.6 times. That commit's two undisturbed runs
+The storm and the backlogs were [repeated on 3d0c947](#a-storm-on-one-machine), with 0 violations: 2.9 and 2.6 times. That commit's two undisturbed runs
 are close to the times below. The storm's ratio rose because 5416902 was faster on that machine. The peer workloads and the single device were not repeated.
 
 ## Method
@@ -116,3 +116,45 @@ The device has 355,958 rows, without TLS or a standby. I recorded the first down
 | Write to screen, p99 | 0.82, 1.18, 0.91 | 2.12, 1.75, 2.88 |
 
 The first sync is unchanged at this size. The probable cause of the slower write is [its four fsyncs in place of one](bugs/damaged-log-dropped-saved-writes.md), so a slower disk adds more.
+
+## A storm on one machine
+
+```sh
+muster-sim run workloads/storm.toml --set dataset.rows=1000000 --set dataset.devices=400 \
+  --set outage.dispatcher_writes=4000 --set outage.reconnect_window_s=1 --set outage.tail_s=5 \
+  --set server.has_relay=true --set check.sample_fraction=0.1 \
+  --node-cpus 0-5 --database-cpus 6-13 --device-cpus 14-31 --devices-per-process 20
+```
+
+In this storm, 200 devices reconnect within one second with 12,025 pending writes. 0.2.0 and commit 3d0c947
+of 0.3.0 ran alternately, three times each, with the `release` profile and PostgreSQL 15 on one 32-core AMD EPYC
+virtual machine. All processes share its disk. A cell has the three runs. In the latter's third, the machine's CPUs waited 259 s for their host.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Lists settled, p50 | 0.51, 0.34, 0.33 s | 0.97, 0.68, 1.65 s |
+| Lists settled, p99 | 1.04, 0.63, 0.64 s | 1.89, 1.72, 3.97 s |
+| All queries settled, p99 | 1.14, 0.77, 0.77 s | 1.91, 1.73, 3.98 s |
+| Bytes per reconnect, with TLS | 25, 26, 26 kB | 27, 26, 30 kB |
+| Node CPU per device | 24, 30, 26 ms | 43, 40, 58 ms |
+| Memory per device | 12.8, 12.8, 12.9 MB | 13.1, 13.1, 13.2 MB |
+
+The probable cause is that Wicklow's updates of jobs fire triggers, so [each commits alone](../docs/contributing/pushes.md).
+
+## Long backlogs
+
+```sh
+muster-sim run workloads/storm.toml --set dataset.rows=250000 --set dataset.devices=40 \
+  --set outage.device_fraction=1.0 --set backlog.distribution=constant --set backlog.mean=500 \
+  --set outage.dispatcher_writes=400 --set outage.reconnect_window_s=1 --set outage.tail_s=0 \
+  --set check.sample_fraction=0.1 --node-cpus 0-5 --database-cpus 6-13 --device-cpus 14-31
+```
+
+Here 40 Wicklow devices reconnect with 500 writes each. The method is that of the storm above.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| The slowest device's lists settled | 0.91, 1.08, 1.02 s | 2.67, 2.39, 3.19 s |
+| Bytes per reconnect, with TLS | 67, 79, 71 kB | 116, 110, 127 kB |
+| Node CPU per device | 46, 48, 46 ms | 189, 186, 207 ms |
+| Database CPU | 4.4, 4.6, 4.4 s | 18.1, 15.7, 19.3 s |

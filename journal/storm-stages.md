@@ -53,3 +53,9 @@ checkpoint went out after 5 ms and took the stock list along. The second change 
   transaction that a snapshot may not see. So the buffer must stay complete, and shared, while only the lookups are skipped. A relay that drops changes needs more:
   it must acknowledge a key at a position, and the fetch must wait for a snapshot that sees every transaction before that position. Re-executed queries need all changes of their tables.
 - A bulk transaction still delays every list.
+
+## Against 0.3.0
+
+Commit ddad45c4 and 0.3.0 ran alternately; [the manual](../docs/performance.md#a-storm-on-one-machine) has the six runs. The devices used 53 to 57% of their cores.
+Before the write path was rebuilt, with only the correctness fixes, the same seeds had 8.7, 8.9 and 11.7 s against 0.3.0's 11.0, 8.4 and 8.6 s. The last of
+those runs failed, with four connected devices `stale` at its end.

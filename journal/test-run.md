@@ -82,3 +82,6 @@ last four had only the Rust suites running, and 5.1 for the reproducers. The aim
 
 The Rust tests still run `initdb` each. A cached data directory would give them all one system identifier and one password, and
 several tests tell databases apart. They also keep `opt-level = 1`, with debug assertions, and share their cores.
+
+With the suite `cli` as a step of its own, a run took 21 minutes with a partly warm build, beside other work: 3.8 for the first stage, 11.1 for the second
+and 6.2 for the reproducers. The step `rust` is still the longest, with the suites `cluster` (171 s), `simulation` (128 s) and `device` (100 s) one after another.
