@@ -70,7 +70,7 @@ I did not find which fixes add the devices' memory and the database's CPU in a r
 ## Long backlogs
 
 This section and the next compare 5416902 with the later commit 48d09cc, in the same way on another such machine, whose CPUs waited under 0.3 s per round.
-40 devices reconnect with 500 writes each, by [this command](../docs/performance.md#long-backlogs).
+40 devices reconnect with 500 writes each, by [this command](#long-backlogs).
 
 | | 5416902 | 48d09cc |
 |---|---|---|

@@ -76,7 +76,9 @@ impl SilenceMonitor {
 impl Drop for SilenceMonitor {
     fn drop(&mut self) {
         let mut state = self.network.quic_backoff.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_silent = self.read_time.get_instant().elapsed() >= SILENCE_DURATION_MIN;
+        // The device itself ends a connection whose heartbeat has no answer, before ACKNOWLEDGEMENT_TIMEOUT.
+        let silent_since = self.unacknowledged_at.unwrap_or_else(|| self.read_time.get_instant());
+        let is_silent = silent_since.elapsed() >= SILENCE_DURATION_MIN;
         *state = match self.is_upstream_lost {
             true => Some((SILENT_CONNECTION_COUNT_MAX, Instant::now())),
             false => is_silent.then(|| (state.map_or(1, |(count, _)| count + 1), Instant::now())),
