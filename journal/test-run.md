@@ -85,3 +85,7 @@ several tests tell databases apart. They also keep `opt-level = 1`, with debug a
 
 With the suite `cli` as a step of its own, a run took 21 minutes with a partly warm build, beside other work: 3.8 for the first stage, 11.1 for the second
 and 6.2 for the reproducers. The step `rust` is still the longest, with the suites `cluster` (171 s), `simulation` (128 s) and `device` (100 s) one after another.
+
+**A lost QUIC uplink.** The device's new detection of a stalled uplink (5 s) ended the connection before the transport's (10 s), which alone switches to TCP.
+The test took 18 to 96 s, and failed 1 of 8 runs. Counting such an end as silence still left 16 to 71 s. With a transport timeout of 2.5 s, 12 runs took 25 s each.
+A downlink that queues acknowledgements for longer than that now also switches to TCP, which was not measured.

@@ -12,8 +12,9 @@ use super::{Network, ReadTime};
 const SILENCE_DURATION_MIN: Duration = Duration::from_millis(2500);
 /// Any outage ends one connection in silence.
 const SILENT_CONNECTION_COUNT_MAX: u32 = 2;
-/// A node's transport acknowledges data at once, even if the node is too busy to read it.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node's transport acknowledges data at once, even if the node is too busy to read it. This must
+/// end before the 5 s after which the device replaces a connection whose heartbeat has no answer.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(2500);
 const BACKOFF_DURATION: Duration = Duration::from_secs(600);
 
 /// How many consecutive QUIC connections have ended in silence, and when the last one did.
@@ -76,7 +77,7 @@ impl SilenceMonitor {
 impl Drop for SilenceMonitor {
     fn drop(&mut self) {
         let mut state = self.network.quic_backoff.0.lock().unwrap_or_else(PoisonError::into_inner);
-        // The device itself ends a connection whose heartbeat has no answer, before ACKNOWLEDGEMENT_TIMEOUT.
+        // If reads are rare, the device can end the connection before `record_read` does.
         let silent_since = self.unacknowledged_at.unwrap_or_else(|| self.read_time.get_instant());
         let is_silent = silent_since.elapsed() >= SILENCE_DURATION_MIN;
         *state = match self.is_upstream_lost {
