@@ -88,8 +88,18 @@ PostgreSQL lacks, and none leaves that it has. At first 63 of 240 histories fail
 The steps keep every row that may be in the result, and `visibility.rs` leaves an unproven one where it was. The earlier design tested the condition on an
 *estimate*, the total of the rows that the device has. That needs no history, but it dropped rows that an outer total then lacked, and an estimate falls
 back to the confirmed value when a second write makes the first one's unknown. The estimates are deleted. Without a history, as at the first opening, a
-second composition of the memberships alone decides. One gap remains: if a write brings a group in, the query closes, and another write then makes its condition unknown, the
-reopened query lacks that group until the verdict.
+second composition of the memberships alone decides.
+
+That left two bugs with one cause: the store had decisions only on rows that were unproven already. If a write brought a group in or took it out, the query
+closed, and another write or a rejection made the group unproven, the memberships alone decided, against the last result.
+
+| Option | Outcome |
+|---|---|
+| Replay the parts at the last shown write, as a list does | Not built. A replay cannot show a write that has been rejected since |
+| Store the keys that a write has added or removed | Not built. For a write made while the query was closed, that needs a second composition at each opening |
+| Store a hash of every shown key, from the first write or checkpoint that may make them differ from the memberships' | Chosen. It replaces the stored decisions. It costs 8 bytes per shown row at each such step, and nothing for an edit that keeps the keys |
+
+A row that a part omits behind a rejection now counts as one that the result lacks, and not as undecided, so it keeps no emptied group.
 
 Wrong guess: to mark a total as predicted for every undecided row. A row that rests on an old image is undecided or not depending on which older queries are open, so
 totals changed when a query opened.

@@ -120,8 +120,6 @@ These seeds failed later. The first five pass since a held query [rolls back on 
 | Simulation 1341 | A restart loaded the rejected write that a pending one had seen, but not the rejected write that the first had seen. A retained row showed its value |
 | Simulation 880 | After an erasure, a list that omitted the row of a rejected write called itself complete |
 | None: found by reading | A row stayed for its own write or its parent's, while another writer had changed its link. A write to the former parent then removed it, although a pending claim made it match |
-
-**Open.** In seed 107134916 a spare row has moved up, because a write has made a member's rank unknown. The list closes, and reopens behind another that has the member's
-new rank. `assume_members_shown` takes only the first members for shown, so the spare row leaves. Storing such rows with the overflow, while the result has an undecided row, would fix it.
+| 107134916 | A spare row had moved up, because a write had made a member's rank unknown. The list reopened behind another that had the new rank, and took only its first members for shown. The store now has such rows while other memberships can move a pending row |
 
 Each sweep on new seeds has found new causes, lately at 0.5 to 2 in 100,000 histories.

@@ -33,4 +33,4 @@ def check(cluster, has_trigger):
     require_promise(device.get_ids("totals") == [3], f"the jobs are {device.get_ids('totals')}; expected [3]")
 
 
-run_reproducer(check, known_failure="the jobs are [1, 3]")
+run_reproducer(check)

@@ -24,7 +24,7 @@ use self::changes::{Changes, Counter};
 use self::part_rows::PartReader;
 use self::tuple::{Role, Tuple};
 use self::uncertainty::Uncertainty;
-use self::visibility::{Keys, Visibility};
+use self::visibility::{Keys, Visibility, hash_key, keeps_keys};
 use crate::{QueryResult, Row, RowList, UndecidedRows};
 
 type Result<T> = std::result::Result<T, EvaluationError>;
@@ -83,6 +83,8 @@ pub struct Composition {
     readers: Vec<PartReader>,
     /// The rows of the parts with [`Tuple::has_partial_document`].
     partial_rows: Counter,
+    /// The tuples of the parts that stand for a pending write.
+    pending_tuples: Counter,
     /// What the store has of [`Self::encode_held_keys`]. The first update starts with those rows.
     pub stored_keys: Vec<u8>,
     /// A value that fails is unknown, as it is after a pending write. Set it before the first update.
@@ -121,10 +123,10 @@ impl Composition {
             parts.iter().zip(&self.parts).any(|(new, old)| new.ordinal != old.ordinal);
         self.block.pages.has_advanced = has_advanced;
         if is_first {
-            // Earlier releases have stored no decisions.
+            // Earlier releases have stored no hashes.
             let (keys, rest) = postcard::take_from_bytes(&self.stored_keys).unwrap_or_default();
             self.block.pages.held_keys = keys;
-            self.visibility.decisions = postcard::from_bytes(rest).unwrap_or_default();
+            self.visibility.shown_hashes = postcard::from_bytes(rest).unwrap_or_default();
         }
         let earlier_parts = (has_advanced && !is_first).then(|| self.parts.clone());
         let changes = (0..parts.len()).map(|index| self.replace_part(index, parts, parameters));
@@ -145,30 +147,36 @@ impl Composition {
             }
         };
         changes.take_markers();
-        let mut stored_keys = Keys::default();
-        if is_first {
-            self.visibility.remove_unused_decisions(&changes);
-            stored_keys.extend(self.visibility.decisions.keys().cloned());
-        }
         let mut changes = self.visibility.apply_changes(changes);
         if is_first || has_advanced {
             let mut keys = Keys::from_iter(self.visibility.iter_hidden_keys().cloned());
-            keys.retain(|key| !stored_keys.contains(key));
-            let states = earlier_parts.into_iter().map(|own| (own, false));
-            for (states, is_required) in states.chain([(self.parts.clone(), true)]) {
-                if !keys.is_empty() {
-                    let confirmed_keys =
-                        self.list_confirmed_keys(query, parameters, parts, &states);
-                    keys.retain(|key| confirmed_keys.contains(key) == is_required);
+            if let Some(hashes) = self.visibility.shown_hashes.as_ref().filter(|_| is_first) {
+                let hashes = HashSet::from_iter(hashes);
+                keys.retain(|key| hashes.contains(&hash_key(key)));
+            } else {
+                let states = earlier_parts.into_iter().map(|own| (own, false));
+                for (states, is_required) in states.chain([(self.parts.clone(), true)]) {
+                    if !keys.is_empty() {
+                        let confirmed_keys =
+                            self.list_confirmed_keys(query, parameters, parts, &states);
+                        keys.retain(|key| confirmed_keys.contains(key) == is_required);
+                    }
                 }
             }
             changes.added.extend(self.visibility.show_rows(keys));
         }
+        let has_pending_tuples = self.pending_tuples.is_positive();
+        let needs_hashes =
+            has_pending_tuples && (is_first || has_advanced || !keeps_keys(&changes));
         self.confirmed.take_if(|_| self.visibility.iter_hidden_keys().next().is_none());
         for tuple in changes.removed {
             self.rows.remove_row(create_row(tuple).get_sort_key());
         }
         changes.added.into_iter().for_each(|tuple| self.rows.insert_row(create_row(tuple).into()));
+        if needs_hashes || !has_pending_tuples {
+            let hashes = self.rows.iter().map(|row| hash_key(row.get_key()));
+            self.visibility.shown_hashes = needs_hashes.then(|| hashes.collect());
+        }
         let has_flag = |flag: fn(&QueryResult) -> bool| parts.iter().any(|part| flag(part.result));
         let result = QueryResult {
             rows: std::mem::take(&mut self.rows),
@@ -212,11 +220,11 @@ impl Composition {
         self.parts.iter().map(|part| part.ordinal)
     }
 
-    /// The keys of the pending rows that stay beyond the query's LIMIT, and those of the unproven rows
-    /// with whether each is shown. It is empty without any.
+    /// The keys of the pending rows that stay beyond the query's LIMIT, and the hashes of the shown rows
+    /// if the memberships do not give those. It is empty without either.
     pub fn encode_held_keys(&self) -> Vec<u8> {
-        let keys = (&self.block.pages.held_keys, &self.visibility.decisions);
-        if keys.0.is_empty() && keys.1.is_empty() {
+        let keys = (&self.block.pages.held_keys, &self.visibility.shown_hashes);
+        if keys.0.is_empty() && keys.1.is_none() {
             return Vec::new();
         }
         postcard::to_extend(&keys, Vec::new()).expect("serializing to a Vec cannot fail")
@@ -306,6 +314,11 @@ impl Composition {
                     changes.push_tuple(tuple.clone(), is_added);
                 }
             }
+        }
+        for (tuples, is_added) in [(&changes.removed, false), (&changes.added, true)] {
+            tuples
+                .iter()
+                .for_each(|own| self.pending_tuples.count_change(own.is_pending, is_added));
         }
         changes
     }

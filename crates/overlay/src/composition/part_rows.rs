@@ -75,6 +75,8 @@ impl PartReader {
         let named = undecided.rows.iter().map(|row| self.read_row(row, parameters));
         let unnamed = (undecided.unnamed_rows.iter())
             .map(|row| Tuple { new_key_columns: Vec::new(), ..self.read_row(row, parameters) });
+        let omitted = (undecided.omitted_rows.iter())
+            .map(|row| Tuple { is_missing: true, ..self.read_row(row, parameters) });
         let missing = (!is_complete).then(|| Tuple {
             values: vec![Value::Unknown; self.column_count + self.rank_keys.len()],
             new_key_columns: self.key_field.into_iter().collect(),
@@ -82,7 +84,7 @@ impl PartReader {
             ..Tuple::default()
         });
         // The order of the overlay's lists varies.
-        let tuples = named.chain(unnamed).chain(missing).map(|tuple| {
+        let tuples = named.chain(unnamed).chain(omitted).chain(missing).map(|tuple| {
             let mut key = tuple.encode_columns(&Vec::from_iter(0..tuple.values.len()));
             key.extend([tuple.new_key_columns.is_empty(), tuple.is_missing].map(u8::from));
             key.extend(b"undecided");

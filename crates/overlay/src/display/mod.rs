@@ -98,6 +98,9 @@ pub(crate) struct Display {
     rows: RowList,
     groups: Groups,
     window: Option<Window>,
+    /// The shown spare rows, while other memberships can move a pending row before them. A reopened
+    /// query may have other such memberships, and cannot derive that these rows were shown.
+    moved_up_keys: Vec<Key>,
     changes: Changes,
     result: Option<Arc<QueryResult>>,
     /// The last mutation, and the environment's version, when `result` was computed.
@@ -144,6 +147,7 @@ impl Display {
             unplaced_writes: UnplacedWrites::default(),
             identities: Identities::default(),
             window: plan.limit.map(|limit| Window::new(limit as usize, rows.clone())),
+            moved_up_keys: Vec::new(),
             rows,
             groups,
             changes: Changes { is_total: true, ..Changes::default() },
@@ -388,6 +392,9 @@ impl Display {
             result = self.compute_rows(&rows, &identities, false);
         }
         self.identities = identities;
+        let moved_up_keys = self.list_moved_up_keys(members, &result.rows);
+        self.is_history_changed |= moved_up_keys != self.moved_up_keys;
+        self.moved_up_keys = moved_up_keys;
         // The store must have the last write that did not remove a disproved row, or a restart
         // would, and it has only the retained rows that a LIMIT shows.
         self.is_history_changed |=
@@ -399,6 +406,20 @@ impl Display {
         self.evidence_version.set(environment.evidence_version);
         let result = result.share_with(changes.published_result.as_ref().or(self.result.as_ref()));
         self.result.insert(result).clone()
+    }
+
+    /// See [`Self::moved_up_keys`]. `shown` are the rows of the result.
+    fn list_moved_up_keys(&self, members: &Members, shown: &RowList) -> Vec<Key> {
+        let Some(limit) = self.query.plan.limit.filter(|_| {
+            self.window.is_some() && (self.undecided_count > 0 || !self.evidence_roots.is_empty())
+        }) else {
+            return Vec::new();
+        };
+        let is_shown = |row: &&Arc<Row>| {
+            shown.find_row(row.get_sort_key()).is_some_and(|own| !own.has_pending_writes())
+        };
+        let spare_rows = members.iter_rows().skip(limit as usize).take(self.entries.len());
+        spare_rows.filter(is_shown).map(|row| get_root_key(&self.query, row)).collect()
     }
 
     /// Decides a root again. `member` is the entry that the last result was based on.

@@ -30,7 +30,7 @@ pub(crate) struct RetainedRows {
     /// The rows reflect the rejections up to this mutation.
     rejected_id: MutationId,
     roots: Vec<RetainedRoot>,
-    /// The key of each root that is shown beyond the LIMIT.
+    /// The key of each root that is shown beyond the LIMIT, and of each of [`Display::moved_up_keys`].
     overflow: Vec<Vec<u8>>,
     /// This and `erased_id` follow the value ordinals in the encoding, unless both have their defaults.
     #[serde(skip)]
@@ -306,8 +306,10 @@ impl Display {
         let mut roots: Vec<RetainedRoot> = keys.into_iter().filter_map(export_root).collect();
         roots.sort_unstable_by(|left, right| left.key.cmp(&right.key));
         let overflow = self.window.iter().flat_map(|window| window.iter_overflow());
-        let mut overflow: Vec<_> = overflow.map(|key| key.to_vec()).collect();
+        let mut overflow: Vec<_> =
+            overflow.chain(&self.moved_up_keys).map(|key| key.to_vec()).collect();
         overflow.sort_unstable();
+        overflow.dedup();
         RetainedRows {
             rejected_id: log.get_last_rejected_id(),
             roots,

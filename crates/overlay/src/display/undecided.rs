@@ -23,6 +23,8 @@ use crate::tables::{Presence, RowId, is_unknown};
 pub struct UndecidedRows {
     /// The rows that the result lacks and a write may bring in, with the values that the device has of each.
     pub rows: Vec<Arc<Row>>,
+    /// The same for the rows that it leaves out behind a rejection, and for which it is incomplete.
+    pub omitted_rows: Vec<Arc<Row>>,
     /// A write may also bring in, take out or change rows that the device cannot name. Each of these has
     /// the fields that such rows share, before or after the write.
     pub unnamed_rows: Vec<Arc<Row>>,
@@ -53,7 +55,9 @@ impl Display {
         for key in &self.hidden_roots {
             let mut evaluator = Evaluator::new(&rows, key, rows.members.get_row(key));
             evaluator.estimate_whole_root();
-            search.undecided.rows.push(evaluator.create_row());
+            let UndecidedRows { rows, omitted_rows, .. } = &mut search.undecided;
+            if self.entries[key].is_omitted { omitted_rows } else { rows }
+                .push(evaluator.create_row());
         }
         let entries = self.entries.iter().take_while(|_| self.undecided_count > 0);
         for (key, entry) in entries.filter(|(_, entry)| entry.is_undecided) {
