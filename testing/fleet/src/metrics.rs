@@ -46,10 +46,11 @@ pub enum Metric {
         frame_bytes: u64,
         change_bytes: u64,
     },
-    /// A dispatcher is about to commit a change to a row of `device`'s lists.
+    /// A dispatcher is about to commit a change to a row of `device`'s lists. It ends after `lsn`.
     Commit {
         device: u32,
         time_us: u64,
+        lsn: u64,
         key: u64,
     },
     /// The [`Self::Commit`] with these values returned an error.
@@ -57,10 +58,11 @@ pub enum Metric {
         device: u32,
         time_us: u64,
     },
-    /// A checkpoint changed the shown rows with these keys.
+    /// The checkpoint at `lsn` changed the shown rows with these keys.
     Changed {
         device: u32,
         time_us: u64,
+        lsn: u64,
         keys: Vec<u64>,
     },
     /// The dispatcher is about to commit the workload's set change, which ends after `lsn`.

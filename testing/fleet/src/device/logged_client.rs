@@ -41,7 +41,7 @@ pub struct LoggedClient<'a> {
     watermark: MutationId,
     is_connected: bool,
     /// The next notification is caused by a checkpoint.
-    follows_checkpoint: bool,
+    checkpoint_lsn: Option<u64>,
     settlings: Vec<Settling>,
     /// With `check.measures_changes`: the rows before the reconnect.
     saved_rows: Option<Snapshot>,
@@ -84,7 +84,7 @@ impl<'a> LoggedClient<'a> {
             last_saved_id: status.last_mutation_id,
             watermark: status.watermark,
             is_connected: false,
-            follows_checkpoint: false,
+            checkpoint_lsn: None,
             settlings: Vec::new(),
             saved_rows: None,
             written_arguments: Vec::new(),
@@ -284,7 +284,7 @@ impl<'a> LoggedClient<'a> {
             Event::Notification(changes) => self.handle_notification(changes)?,
             Event::Checkpoint(checkpoint) => self.handle_checkpoint(checkpoint).await?,
             Event::WriteSaved(write) => {
-                (self.last_saved_id, self.follows_checkpoint) = (write.mutation_id, false);
+                (self.last_saved_id, self.checkpoint_lsn) = (write.mutation_id, None);
                 self.log.append(log::Event::WriteSaved {
                     local_id: write.mutation_id,
                     stream_id: uuid::Uuid::from_bytes(write.stream_id.0).to_string(),
@@ -320,11 +320,11 @@ impl<'a> LoggedClient<'a> {
             self.log.append(log::Event::Notification(results))?;
         }
         let is_in_window = self.context.schedule.has_started();
-        if self.follows_checkpoint && is_in_window && !keys.is_empty() {
+        if let Some(lsn) = self.checkpoint_lsn.filter(|_| is_in_window && !keys.is_empty()) {
             keys.sort_unstable();
             keys.dedup();
             let device = self.plan.index;
-            self.context.metrics.append(&Metric::Changed { device, time_us, keys })?;
+            self.context.metrics.append(&Metric::Changed { device, time_us, lsn, keys })?;
         }
         Ok(())
     }
@@ -333,7 +333,7 @@ impl<'a> LoggedClient<'a> {
         let time_us = get_time_us();
         let AppliedCheckpoint { position, watermark, query_ids, held_query_ids } = checkpoint;
         // A large set may be confirmed at an earlier watermark than the lists.
-        (self.watermark, self.follows_checkpoint) = (self.watermark.max(watermark), true);
+        (self.watermark, self.checkpoint_lsn) = (self.watermark.max(watermark), Some(position.lsn));
         let mut subscriptions = Vec::new();
         for query in self.queries.iter_mut().filter(|query| query_ids.contains(&query.source_id)) {
             query.confirmed_watermark = Some(watermark);

@@ -419,19 +419,22 @@ impl Dispatcher {
             }
         }
         sleep_until(transaction.commit_at_us).await;
+        let observe = transaction.observe.filter(|_| row_count > 0);
+        let mut lsn = 0;
+        if transaction.is_set_change || observe.is_some() {
+            let rows = connection.client.query_typed("SELECT pg_current_wal_insert_lsn()", &[]);
+            lsn = rows.await?[0].get::<_, PgLsn>(0).into();
+        }
         let time_us = get_time_us();
         if transaction.is_set_change {
-            let row =
-                connection.client.query_one("SELECT pg_current_wal_insert_lsn()", &[]).await?;
-            let (shard, lsn) = (transaction.device.shard, row.get::<_, PgLsn>(0).into());
+            let shard = transaction.device.shard;
             self.metrics.append(&Metric::SetChanging { shard, time_us, lsn })?;
         }
-        let observe = transaction.observe.filter(|_| row_count > 0);
         let device = transaction.device.index;
         // A COMMIT that outlasts the timeout still takes effect, and its change is the latest.
         if let Some(generator) = observe {
             let key = hash_key(&generator.generate(&script.variables, state)?);
-            self.metrics.append(&Metric::Commit { device, time_us, key })?;
+            self.metrics.append(&Metric::Commit { device, time_us, lsn, key })?;
         }
         let outcome = connection.client.batch_execute("COMMIT").await;
         if observe.is_some() && outcome.is_err() {

@@ -57,11 +57,20 @@ fn is_download_allowed(
 ) -> bool {
     let queries = vec![create_reference(&load_catalog(cluster), query)];
     let request = AttachmentRequest::Download { hash: file.hash, index: 0, queries };
-    match send_request(&mut open_connection(cluster, technician_id), request) {
-        AttachmentReply::Chunk { bytes, .. } if bytes == file.content => true,
-        AttachmentReply::DownloadFailed { failure: DownloadFailure::Denied, .. } => false,
-        reply => panic!("unexpected {reply:?}"),
-    }
+    let mut is_allowed = false;
+    wait_until("the node has checked the access", || {
+        match send_request(&mut open_connection(cluster, technician_id), request.clone()) {
+            AttachmentReply::Chunk { bytes, .. } if bytes == file.content => is_allowed = true,
+            AttachmentReply::DownloadFailed { failure: DownloadFailure::Denied, .. } => {}
+            // The table can be locked after DDL.
+            AttachmentReply::DownloadFailed { failure: DownloadFailure::Retry(_), .. } => {
+                return false;
+            }
+            reply => panic!("unexpected {reply:?}"),
+        }
+        true
+    });
+    is_allowed
 }
 
 /// Depot 3 has both files.
@@ -71,6 +80,7 @@ fn start_with_two_photos() -> (Cluster, [TestFile; 2]) {
     let mut author = start_device(cluster.get_device_options(1));
     (1..).zip(&files).for_each(|(id, file)| _ = author.add_photo(id, file, "Private"));
     author.wait_for_uploads();
+    author.wait_for_verdicts();
     (cluster, files)
 }
 
