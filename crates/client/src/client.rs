@@ -205,7 +205,10 @@ impl Client {
     }
 }
 
-fn require_object(name: &str, arguments: serde_json::Value) -> Result<JsonObject, Error> {
+pub(crate) fn require_object(
+    name: &str,
+    arguments: serde_json::Value,
+) -> Result<JsonObject, Error> {
     match arguments {
         serde_json::Value::Object(object) => Ok(object),
         _ => Err(Error::InvalidArguments {

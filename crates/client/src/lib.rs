@@ -11,6 +11,7 @@ mod expiry;
 mod options;
 mod system_network;
 mod timing;
+mod transaction;
 mod transport;
 pub mod typed;
 
@@ -29,9 +30,13 @@ pub use muster_device::{
     ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, check_attachment_size,
     delete_encrypted_store, delete_store,
 };
-pub use muster_plan::{Catalog, Value, create_raw_json, format_json, get_raw_json, parse_json};
+pub use muster_plan::{
+    Catalog, TRANSACTION_NAME, TransactionCall, Value, create_raw_json, format_json, get_raw_json,
+    parse_json,
+};
 pub use muster_protocol::{DeviceId, Position, StreamId};
 pub use muster_transport::ByteStream;
 pub use options::*;
 pub use system_network::TcpConnector;
 pub use timing::ConnectionTiming;
+pub use transaction::Transaction;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 pub use attachments::format_attachment;
-use muster_plan::{Type, Value, parse_json};
+use muster_plan::{TransactionCall, Type, Value, parse_json};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value as Json, json};
@@ -35,6 +35,9 @@ enum JsonRequest {
         mutation: String,
         #[serde(default)]
         args: JsonObject,
+    },
+    RunTransaction {
+        calls: Vec<TransactionCall>,
     },
     GetPage {
         query: String,
@@ -125,6 +128,7 @@ impl JsonAdapter {
             JsonRequest::Mutate { mutation, args } => {
                 Request::Mutate { name: mutation, arguments: args }
             }
+            JsonRequest::RunTransaction { calls } => Request::from_transaction(&calls),
             JsonRequest::GetPage { query, args, offset, limit } => {
                 Request::GetPage { name: query, arguments: args, offset, limit }
             }

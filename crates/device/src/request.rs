@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use muster_plan::{TRANSACTION_NAME, TransactionCall};
+
 use crate::{
     Error, Event, JsonObject, MutationId, PendingWrite, QueryResult, RejectionReport, RowPage,
     SyncStatus,
@@ -18,6 +20,7 @@ pub enum Request {
         name: String,
         arguments: JsonObject,
     },
+    /// A transaction is such a request too: see [`Self::from_transaction`].
     Mutate {
         name: String,
         arguments: JsonObject,
@@ -48,6 +51,16 @@ pub enum Request {
     DiscardWrite(MutationId),
     GetStatus,
     Attachment(crate::AttachmentCommand),
+}
+
+impl Request {
+    /// Saves `calls` as one write, which is shown, applied and rejected as a whole.
+    pub fn from_transaction(calls: &[TransactionCall]) -> Self {
+        Self::Mutate {
+            name: TRANSACTION_NAME.into(),
+            arguments: TransactionCall::format_arguments(calls),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

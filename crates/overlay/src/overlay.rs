@@ -274,6 +274,9 @@ impl Overlay {
             Some(bound) if Arc::ptr_eq(&bound.plan, plan) || bound.plan == *plan => bound.clone(),
             _ => {
                 let bound = Arc::new(BoundMutation::new(plan.clone(), &mut self.tables));
+                // The plans of transactions have no bound, so only those of the log stay.
+                (self.mutation_plans)
+                    .retain(|_, own| !own.plan.is_transaction() || Arc::strong_count(own) > 1);
                 self.mutation_plans.insert(plan.id, bound.clone());
                 bound
             }

@@ -19,6 +19,9 @@ pub struct MutationPlan {
     /// The names of `-- shared transaction:`, each possibly after its schema. The id does not cover them either.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shared_functions: Vec<Vec<String>>,
+    /// Empty unless it is the result of [`Self::create_transaction`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub calls: Vec<crate::CalledMutation>,
 }
 
 impl MutationPlan {

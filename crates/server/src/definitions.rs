@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use muster_plan::{
     Catalog, DefinitionId, MutationPlan, Name, Parameter, QueryPlan, Type, Value, bind_parameters,
-    decode_row,
+    decode_call_ids, decode_row,
 };
 use muster_postgres::{Adaptations, DefinitionStates, Mutation};
 use muster_protocol::{
@@ -18,12 +18,14 @@ use muster_views::ViewName;
 
 use crate::auth::Token;
 use crate::error::create_error;
+use crate::transactions::TransactionPlans;
 
 /// The definitions of every catalog that is not retired.
 #[derive(Default)]
 pub(crate) struct Definitions {
     queries: HashMap<DefinitionId, Arc<QueryPlan>>,
     mutations: HashMap<DefinitionId, Arc<MutationPlan>>,
+    transactions: TransactionPlans,
     /// The definitions that a deployment has retired, or that only retired catalogs have.
     retired_ids: HashSet<DefinitionId>,
     /// See [`DefinitionStates::suspensions`].
@@ -51,6 +53,14 @@ pub(crate) struct BoundSubscription {
     pub parameters: Vec<Value>,
     pub digest: Option<Digest>,
     pub is_large_set: bool,
+}
+
+/// Why a pushed write cannot run.
+enum CallError {
+    /// Its definition, or that of one of a transaction's calls.
+    Missing(DefinitionId),
+    TooLarge,
+    Invalid(String),
 }
 
 /// The id as operators see it: 16 hexadecimal digits.
@@ -242,31 +252,43 @@ impl Definitions {
             PushedMutation::Tombstone => return Ok(Mutation::Tombstone),
             PushedMutation::Discard => return Ok(discard(None)),
             PushedMutation::DiscardCall { definition, parameters } => {
-                let plan = self
-                    .mutations
-                    .get(definition)
-                    .filter(|_| parameters.len() <= MUTATION_SIZE_MAX);
-                return Ok(discard(
-                    plan.and_then(|plan| Some((plan.clone(), decode_call(plan, parameters).ok()?))),
-                ));
+                return Ok(discard(self.bind_call(*definition, parameters).ok()));
             }
         };
-        let Some(plan) = self.mutations.get(definition) else {
-            let error = self.describe_missing(*definition);
-            if self.is_retired(*definition) {
-                return reject("definition_retired", error.message);
+        match self.bind_call(*definition, encoded) {
+            Ok((plan, parameters)) => Ok(Mutation::Run { plan, parameters }),
+            Err(CallError::Missing(id)) if self.is_retired(id) => {
+                reject("definition_retired", self.describe_missing(id).message)
             }
-            return Err(error);
-        };
-        if encoded.len() > MUTATION_SIZE_MAX {
-            let reason = format!("the arguments exceed {MUTATION_SIZE_MAX} bytes");
-            return reject("limit_exceeded", reason);
+            Err(CallError::Missing(id)) => Err(self.describe_missing(id)),
+            Err(CallError::TooLarge) => {
+                reject("limit_exceeded", format!("the arguments exceed {MUTATION_SIZE_MAX} bytes"))
+            }
+            Err(CallError::Invalid(reason)) => reject("invalid_arguments", reason),
         }
-        let parameters = match decode_call(plan, encoded) {
-            Ok(parameters) => parameters,
-            Err(reason) => return reject("invalid_arguments", reason),
+    }
+
+    fn bind_call(
+        &self,
+        id: DefinitionId,
+        encoded: &[u8],
+    ) -> Result<(Arc<MutationPlan>, Vec<Value>), CallError> {
+        if encoded.len() > MUTATION_SIZE_MAX {
+            return Err(CallError::TooLarge);
+        }
+        let plan = match self.mutations.get(&id) {
+            Some(plan) => plan.clone(),
+            None => {
+                let call_ids = decode_row(encoded).ok().and_then(|own| decode_call_ids(id, &own));
+                let calls = (call_ids.ok_or(CallError::Missing(id))?.into_iter())
+                    .map(|id| self.mutations.get(&id).cloned().ok_or(CallError::Missing(id)))
+                    .collect::<Result<Vec<_>, _>>()?;
+                let plan = self.transactions.get_plan(&calls);
+                plan.map_err(|error| CallError::Invalid(error.to_string()))?
+            }
         };
-        Ok(Mutation::Run { plan: plan.clone(), parameters })
+        let parameters = decode_call(&plan, encoded).map_err(CallError::Invalid)?;
+        Ok((plan, parameters))
     }
 
     fn describe_missing(&self, id: DefinitionId) -> WireError {

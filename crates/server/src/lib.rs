@@ -31,6 +31,7 @@ mod registry;
 mod released_history;
 mod sets;
 mod shards;
+mod transactions;
 
 pub use audit::{VerificationReport, ViewDifference};
 pub use config::*;

@@ -16,6 +16,7 @@ use crate::effects::has_recorded_effect;
 use crate::error::create_error;
 use crate::node::Node;
 use crate::receipts::ProvenClaims;
+use crate::transactions::estimate_unshared_size;
 
 /// Binds the mutations before the first one that must be retried, and returns that one's error.
 pub(crate) fn bind_push(
@@ -52,14 +53,14 @@ pub(crate) fn bind_push(
             _ if push.replay.is_some() => definitions.bind_mutation(pushed),
             _ => definitions.bind_mutation(pushed).map(reject_rounded_argument),
         };
-        let mutation = match bound.and_then(|mutation| reserve_array_memory(node, mutation, permit))
-        {
-            Ok(mutation) => mutation,
-            Err(error) => {
-                unbound_error = Some(error);
-                break;
-            }
-        };
+        let mutation =
+            match bound.and_then(|mutation| reserve_decoded_memory(node, mutation, permit)) {
+                Ok(mutation) => mutation,
+                Err(error) => {
+                    unbound_error = Some(error);
+                    break;
+                }
+            };
         let cursor = StreamCursor {
             stream_id: push.stream_id,
             sequence: push.first_sequence + index as u64,
@@ -151,9 +152,13 @@ pub(crate) fn bind_push(
             conditions.entry(index as usize).or_default().shown_rows = rows;
         }
     }
-    node.record_usage(mutations.iter().filter_map(|mutation| match mutation {
-        Mutation::Run { plan, .. } => Some(plan.id),
+    let plans = mutations.iter().filter_map(|mutation| match mutation {
+        Mutation::Run { plan, .. } => Some(plan),
         _ => None,
+    });
+    node.record_usage(plans.flat_map(|plan| {
+        let own_id = (!plan.is_transaction()).then_some(plan.id);
+        own_id.into_iter().chain(plan.calls.iter().map(|call| call.id))
     }));
     let lost_after_us = push.replay.as_ref().map(|replay| {
         replay
@@ -249,20 +254,20 @@ fn get_decision_time(receipt: Option<&Receipt>, proven: Option<&ProvenClaims>) -
     }
 }
 
-/// An array takes many times more memory when it is decoded than the push was charged for.
-fn reserve_array_memory(
+/// An array or a transaction takes many times more memory when it is decoded than the push was charged for.
+fn reserve_decoded_memory(
     node: &Node,
     mutation: Mutation,
     permit: &mut OwnedSemaphorePermit,
 ) -> Result<Mutation, WireError> {
-    if let Mutation::Run { parameters, .. } | Mutation::Reject { call: Some((_, parameters)), .. } =
-        &mutation
+    if let Mutation::Run { plan, parameters }
+    | Mutation::Reject { call: Some((plan, parameters)), .. } = &mutation
     {
         let arrays = parameters.iter().filter(|value| matches!(value, Value::Array(_)));
         // With the cap, one mutation always fits an idle node.
         let size_max = (node.config.limits.push_memory_mb << 20) / 2;
-        let size = arrays.map(Value::estimate_size).sum::<usize>().min(size_max);
-        permit.merge(reserve_memory(node, size as u32)?);
+        let size = arrays.map(Value::estimate_size).sum::<usize>() + estimate_unshared_size(plan);
+        permit.merge(reserve_memory(node, size.min(size_max) as u32)?);
     }
     Ok(mutation)
 }

@@ -27,6 +27,9 @@ struct Arguments {
     /// The partitions of each node [default: 1, 2 or 4, by seed].
     #[arg(long)]
     partitions: Option<std::num::NonZeroUsize>,
+    /// Makes half of the writes transactions of up to four mutations.
+    #[arg(long)]
+    transactions: bool,
     /// Runs only this seed, and prints every step.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["histories", "first_seed"])]
     replay: Option<u64>,
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
     let options = Options {
         is_traced: arguments.replay.is_some(),
         partition_count: arguments.partitions,
+        has_transactions: arguments.transactions,
         ..Options::default()
     };
     let thread_count = arguments

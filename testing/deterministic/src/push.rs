@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use muster_plan::{DefinitionId, MutationPlan, Value, decode_row};
+use muster_plan::{DefinitionId, MutationPlan, Value, decode_call_ids, decode_row};
 use muster_protocol::{
     DeviceId, ErrorCode, Push, PushReply, PushedMutation, ServerMessage, StreamCursor, StreamId,
 };
@@ -83,19 +83,19 @@ impl World {
 
     fn create_queued_push(&self, connection: usize, push: Push) -> muster_writes::Push<Job> {
         let device = self.connections[connection].device;
-        let calls = Vec::from_iter(push.mutations.iter().map(|mutation| {
+        let writes = Vec::from_iter(push.mutations.iter().map(|mutation| {
             let PushedMutation::Run { definition, parameters } = mutation else { return None };
-            let parameters = decode_row(parameters).expect("the device encodes rows");
-            Some((self.find_mutation(*definition), parameters))
+            Some((*definition, decode_row(parameters).expect("the device encodes rows")))
         }));
-        let indexed_calls = calls.iter().enumerate().filter_map(|(index, call)| {
-            call.as_ref().map(|(plan, parameters)| (index, *plan, &parameters[..]))
+        let indexed_calls = writes.iter().enumerate().flat_map(|(index, write)| {
+            let calls = write.iter().flat_map(|(id, parameters)| self.list_calls(*id, parameters));
+            calls.map(move |(plan, parameters)| (index, plan, parameters))
         });
         muster_writes::Push {
             device: (SUBJECT.into(), DeviceId(self.devices[device].device_id)),
             stream_id: push.stream_id,
             first_sequence: push.first_sequence,
-            mutation_ids: calls.iter().map(|call| Some(call.as_ref()?.0.id)).collect(),
+            mutation_ids: writes.iter().map(|write| Some(write.as_ref()?.0)).collect(),
             locks: LockSet::new(device as u64, indexed_calls),
             is_isolated: false,
             arrival_time: self.now,
@@ -181,9 +181,18 @@ impl World {
         self.send_to_device(job.connection, ServerMessage::PushReply(reply));
     }
 
-    fn find_mutation(&self, id: DefinitionId) -> &'static MutationPlan {
-        let mut plans = self.application.get_catalog().mutations.iter();
-        plans.find(|plan| plan.id == id).expect("the device uses the catalog")
+    /// The mutation of a write, or each one of its transaction, with its own parameters.
+    fn list_calls<'a>(
+        &self,
+        id: DefinitionId,
+        mut parameters: &'a [Value],
+    ) -> Vec<(&'static MutationPlan, &'a [Value])> {
+        let ids = decode_call_ids(id, parameters).unwrap_or(vec![id]);
+        Vec::from_iter(ids.into_iter().map(|id| {
+            let mut plans = self.application.get_catalog().mutations.iter();
+            let plan = plans.find(|plan| plan.id == id).expect("the device uses the catalog");
+            (&**plan, parameters.split_off(..plan.parameters.len()).expect("it has each parameter"))
+        }))
     }
 
     /// One transaction, which has the writes of `push` with the indexes in `range`.
@@ -272,23 +281,26 @@ impl World {
         tables: &mut Database,
         work: &mut Work,
     ) -> Result<Verdict, &'static str> {
-        let plan = self.find_mutation(definition);
         let parameters = decode_row(parameters).expect("the device encodes rows");
-        if plan
-            .parameters
-            .iter()
-            .zip(&parameters)
-            .any(|(parameter, value)| parameter.is_claim && *value != Value::Int(user_id))
-        {
+        let calls = self.list_calls(definition, &parameters);
+        let mut values =
+            calls.iter().flat_map(|(plan, values)| plan.parameters.iter().zip(*values));
+        if values.any(|(parameter, value)| parameter.is_claim && *value != Value::Int(user_id)) {
             self.coverage.record(Branch::ClaimsChangedRejection);
             return Err("claims_changed");
         }
-        if self.draw_fault(self.profile.rejection_probability)
-            || !GeneratedApplication::passes_version_guard(tables, plan, &parameters)
-        {
+        if self.draw_fault(self.profile.rejection_probability) {
             return Err("no_row");
         }
-        work.changes.extend(tables.run_mutation(plan, &parameters).ok_or("no_row")?);
+        let (mut new_tables, mut changes) = (tables.clone(), Vec::new());
+        for (plan, values) in calls {
+            if !GeneratedApplication::passes_version_guard(&new_tables, plan, values) {
+                return Err("no_row");
+            }
+            changes.extend(new_tables.run_mutation(plan, values).ok_or("no_row")?);
+        }
+        *tables = new_tables;
+        work.changes.extend(changes);
         Ok(Verdict::Accepted(parameters))
     }
 }

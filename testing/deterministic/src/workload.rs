@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use muster_device::Request;
-use muster_plan::{Name, Output};
+use muster_plan::{Name, Output, TransactionCall};
 use muster_protocol::{ErrorCode, ServerMessage, encode_server_frame};
 use muster_reference::application::USER_COUNT;
 use muster_views::LargeSetOptions;
@@ -305,8 +305,21 @@ impl World {
         self.send_request(device, Request::SetOnline(is_online))
     }
 
-    /// Usually on a row that the device shows.
     fn write(&mut self, device: usize) -> Step {
+        let request = if self.options.has_transactions && self.rng.random_bool(0.5) {
+            let call_count = self.rng.random_range(1..=4);
+            Request::from_transaction(&Vec::from_iter(
+                (0..call_count).map(|_| self.create_call(device)),
+            ))
+        } else {
+            let TransactionCall { mutation, args } = self.create_call(device);
+            Request::Mutate { name: mutation, arguments: args }
+        };
+        self.send_request(device, request)
+    }
+
+    /// Usually on a row that the device shows.
+    fn create_call(&mut self, device: usize) -> TransactionCall {
         self.profile.last_tag += 1;
         let state = &self.devices[device];
         let (plan, parameters) = self.application.create_mutation(
@@ -324,8 +337,8 @@ impl World {
                     .map(|row| row.get_values()[0].clone())
             },
         );
-        let arguments = format_arguments(&plan.parameters, &parameters);
-        self.send_request(device, Request::Mutate { name: plan.name.to_string(), arguments })
+        let args = format_arguments(&plan.parameters, &parameters);
+        TransactionCall { mutation: plan.name.to_string(), args }
     }
 
     fn dispatch(&mut self) -> Step {

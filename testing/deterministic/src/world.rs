@@ -36,6 +36,8 @@ pub struct Options {
     pub is_traced: bool,
     /// The partitions of each node. By default the seed chooses 1, 2 or 4.
     pub partition_count: Option<std::num::NonZeroUsize>,
+    /// Half of the writes are transactions of up to four mutations.
+    pub has_transactions: bool,
     /// Deliberate bugs, to show that the checks detect them.
     pub device_faults: muster_device::Faults,
     #[cfg(feature = "test-faults")]

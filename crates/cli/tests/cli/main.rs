@@ -54,4 +54,5 @@ mod shards;
 mod slow_links;
 mod stored_formats;
 mod tickets;
+mod transactions;
 mod transports;

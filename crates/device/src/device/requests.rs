@@ -6,6 +6,7 @@ use muster_plan::Catalog;
 use muster_protocol::CatalogRequest;
 
 use super::Device;
+use super::writes::has_unknown_mutation;
 use crate::error::ReceiveError;
 use crate::queries::Queries;
 use crate::{Error, Output, Request, Response, SyncStatus, Time};
@@ -73,8 +74,8 @@ impl Device {
                 !catalog.is_some_and(|catalog| catalog.has_query(name))
                     && !self.link.dialer.has_every_node_failed()
             }
-            Request::Mutate { name, .. } => {
-                catalog.and_then(|catalog| catalog.find_mutation(name)).is_none()
+            Request::Mutate { name, arguments } => {
+                catalog.is_none_or(|catalog| has_unknown_mutation(catalog, name, arguments))
             }
             Request::Attachment(crate::AttachmentCommand::Add { .. }) => {
                 self.queries.get_attachment_columns().is_empty()

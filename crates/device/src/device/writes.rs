@@ -1,7 +1,11 @@
 //! Saves a write in the write log, and shows it in the queries.
 
+use std::sync::Arc;
+
 use muster_overlay::Mutation;
-use muster_plan::encode_row;
+use muster_plan::{
+    Catalog, MutationPlan, TRANSACTION_NAME, TransactionCall, TransactionError, Value, encode_row,
+};
 use muster_protocol::{StreamCursor, check_decoded_size};
 
 use super::Device;
@@ -16,11 +20,7 @@ impl Device {
     ) -> Result<MutationId, Error> {
         self.require_signed_in()?;
         let catalog = self.queries.get_catalog().ok_or(Error::NoCatalog)?;
-        let plan =
-            catalog.find_mutation(name).ok_or_else(|| Error::UnknownMutation(name.into()))?.clone();
-        let parameters = plan
-            .bind_arguments(&arguments, self.queries.get_claims())
-            .map_err(|error| Error::from_arguments(&plan.name, error))?;
+        let (plan, parameters) = bind_write(catalog, name, &arguments, self.queries.get_claims())?;
         let encoded_parameters = encode_row(&parameters);
         if encoded_parameters.len() > MUTATION_SIZE_MAX {
             return Err(Error::LimitExceeded(format!(
@@ -71,5 +71,41 @@ impl Device {
             arguments,
         }));
         Ok(mutation_id)
+    }
+}
+
+/// Whether `catalog` lacks a mutation that the write names.
+pub(super) fn has_unknown_mutation(catalog: &Catalog, name: &str, arguments: &JsonObject) -> bool {
+    if name != TRANSACTION_NAME {
+        return catalog.find_mutation(name).is_none();
+    }
+    let calls = TransactionCall::parse_arguments(arguments).unwrap_or_default();
+    calls.iter().any(|call| catalog.find_mutation(&call.mutation).is_none())
+}
+
+/// The plan of a new write, and the values of all its parameters.
+fn bind_write(
+    catalog: &Catalog,
+    name: &str,
+    arguments: &JsonObject,
+    claims: &JsonObject,
+) -> Result<(Arc<MutationPlan>, Vec<Value>), Error> {
+    if name != TRANSACTION_NAME {
+        let plan =
+            catalog.find_mutation(name).ok_or_else(|| Error::UnknownMutation(name.into()))?;
+        let parameters = plan.bind_arguments(arguments, claims);
+        return Ok((
+            plan.clone(),
+            parameters.map_err(|error| Error::from_arguments(&plan.name, error))?,
+        ));
+    }
+    let calls = TransactionCall::parse_arguments(arguments);
+    match calls.and_then(|calls| catalog.bind_transaction(&calls, claims)) {
+        Ok((plan, parameters)) => Ok((plan.into(), parameters)),
+        Err(TransactionError::UnknownMutation(name)) => Err(Error::UnknownMutation(name)),
+        Err(error @ TransactionError::CallCount(1..)) => {
+            Err(Error::LimitExceeded(error.to_string()))
+        }
+        Err(error) => Err(Error::from_arguments(&name.into(), error)),
     }
 }

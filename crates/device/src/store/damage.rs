@@ -1,6 +1,6 @@
 //! Finds damage in the queue's file, whose pages SQLite stores without checksums.
 
-use muster_plan::Catalog;
+use muster_plan::{Catalog, DefinitionId, MutationPlan, decode_call_ids, decode_row};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use xxhash_rust::xxh3::xxh3_64;
@@ -114,15 +114,25 @@ impl Queue {
         Ok(transaction.commit()?)
     }
 
-    /// Replaces each damaged plan that `catalog` has too.
+    /// Replaces each damaged plan that `catalog` has too, or all of whose calls it has.
     pub fn repair_plans(&self, catalog: &Catalog) -> Result<(), Error> {
         let mut statement = self.connection.prepare("SELECT id, json, checksum FROM plans")?;
         let plans: Vec<([u8; 8], bool)> = statement
             .query_map([], |row| Ok((row.get(0)?, read_verified_bytes(row, 1).is_none())))?
             .collect::<Result<_, _>>()?;
-        for plan in catalog.mutations.iter().filter(|plan| plans.contains(&(plan.id.0, true))) {
+        let find_plan = |id| catalog.mutations.iter().find(|plan| plan.id == id).cloned();
+        let compose_plan = |id: DefinitionId| {
+            let sql = "SELECT parameters FROM mutations WHERE plan_id = ? ORDER BY id DESC LIMIT 1";
+            let parameters: Vec<u8> =
+                self.connection.query_row(sql, [id.0], |row| row.get(0)).ok()?;
+            let call_ids = decode_call_ids(id, &decode_row(&parameters).ok()?)?;
+            let calls: Vec<_> = call_ids.into_iter().map(find_plan).collect::<Option<_>>()?;
+            MutationPlan::create_transaction(&calls).ok().map(Into::into)
+        };
+        let damaged_ids = plans.into_iter().filter(|own| own.1).map(|(id, _)| DefinitionId(id));
+        for plan in damaged_ids.filter_map(|id| find_plan(id).or_else(|| compose_plan(id))) {
             let (sql, json) =
-                ("UPDATE plans SET json = ?, checksum = ? WHERE id = ?", encode_json(plan));
+                ("UPDATE plans SET json = ?, checksum = ? WHERE id = ?", encode_json(&plan));
             self.connection.execute(sql, (&json, hash_bytes(&json), plan.id.0))?;
         }
         Ok(())

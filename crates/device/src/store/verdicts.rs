@@ -1,5 +1,6 @@
 //! The part of the queue's file that records what became of the writes.
 
+use muster_overlay::Mutation;
 use muster_plan::{Name, Type, decode_row, encode_row};
 use muster_protocol::{Receipt, StreamId};
 use rusqlite::params;
@@ -255,12 +256,8 @@ impl Queue {
         for id in ids.into_iter().filter(|id| *id <= through_id) {
             let stored = self.load_mutations(id..=id)?.pop().filter(|own| !own.is_damaged);
             let Some(mutation) = stored.map(|own| own.mutation) else { continue };
-            let pairs = mutation.plan.parameters.iter().zip(mutation.parameters);
-            let (columns, values): (Vec<_>, Vec<_>) = (pairs.filter(|(own, _)| !own.is_claim))
-                .map(|(own, value)| ((&own.name, &own.value_type), value))
-                .unzip();
-            let (name, arguments, parameters) =
-                (&mutation.plan.name, encode_json(&columns), encode_row(&values));
+            let (name, (arguments, parameters)) =
+                (&mutation.plan.name, encode_arguments(&mutation));
             let transaction = self.connection.transaction()?;
             transaction.execute(
                 "UPDATE mutations SET parameters = x'', parameters_checksum = 0 WHERE id = ?",
@@ -269,7 +266,7 @@ impl Queue {
             transaction.execute(
                 "UPDATE rejections SET name = ?, arguments = ?, arguments_checksum = ?, parameters = ?,
                  parameters_checksum = ? WHERE mutation_id = ?",
-                (name, &arguments, hash_values(&(&**name, &*arguments)), &parameters, hash_bytes(&parameters), id),
+                (name, &arguments, hash_values(&(&**name, &*arguments)), &parameters, parameters.as_ref().map(hash_bytes), id),
             )?;
             transaction.commit()?;
         }
@@ -288,6 +285,18 @@ impl Queue {
         self.flush_log();
         Ok(())
     }
+}
+
+/// The `json` and the `parameters` of [`decode_arguments`].
+fn encode_arguments(mutation: &Mutation) -> (String, Option<Vec<u8>>) {
+    if mutation.plan.is_transaction() {
+        return (encode_json(&format_arguments(mutation)), None);
+    }
+    let pairs = mutation.plan.parameters.iter().zip(&mutation.parameters);
+    let (columns, values): (Vec<_>, Vec<_>) = (pairs.filter(|(own, _)| !own.is_claim))
+        .map(|(own, value)| ((&own.name, &own.value_type), value.clone()))
+        .unzip();
+    (encode_json(&columns), Some(encode_row(&values)))
 }
 
 /// With `parameters`, `json` has only their names and types. As JSON, a `bytea` would double in size.

@@ -67,7 +67,11 @@ impl Dependencies {
         let Mutation { id, plan, .. } = mutation;
         let create_outlines =
             || plan.statements.iter().map(|own| own.create_outline(&plan.parameters)).collect();
-        let outlines = self.outlines.entry(plan.id).or_insert_with(create_outlines).clone();
+        // The plans of transactions have no bound.
+        let outlines = match plan.is_transaction() {
+            true => create_outlines(),
+            false => self.outlines.entry(plan.id).or_insert_with(create_outlines).clone(),
+        };
         let calls = (plan.statements.iter().zip(outlines.iter()))
             .map(|(statement, outline)| Call { mutation, statement, outline, images });
         if calls.clone().any(|call| call.has_unshown_guard()) {

@@ -136,11 +136,5 @@ impl WriteLog {
 
 /// The arguments as the application gave them, without the claims.
 pub(crate) fn format_arguments(mutation: &Mutation) -> JsonObject {
-    let values = mutation.plan.parameters.iter().zip(&mutation.parameters);
-    values
-        .filter(|(parameter, _)| !parameter.is_claim)
-        .map(|(parameter, value)| {
-            (parameter.name.to_string(), value.to_json(&parameter.value_type))
-        })
-        .collect()
+    mutation.plan.format_arguments(&mutation.parameters)
 }

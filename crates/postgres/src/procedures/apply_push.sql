@@ -89,6 +89,9 @@ BEGIN
         IF rejection IS NULL AND mutation_id IS NOT NULL THEN
             state_number := array_position(examined_ids, mutation_id);
             IF state_number IS NULL THEN
+                IF mutation_id = 0 THEN
+                    PERFORM set_config('muster.call_ids', write_checks ->> 'call_ids', true);
+                END IF;
                 state := muster.get_state(mutation_id);
                 IF state ? 'code_version' AND write_count > 1 THEN
                     code_version := coalesce(code_version, muster.get_code_version());
@@ -224,8 +227,9 @@ BEGIN
         IF rejection IS NOT NULL THEN
             INSERT INTO muster.rejections (subject, device_id, stream_id, sequence, code, reason, detail, mutation, arguments, shown_rows)
             SELECT push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
-                   rejection ->> 'code', rejection ->> 'reason', rejection ->> 'detail', deployed.name,
-                   jsonb_object(parameter_names, arguments[argument_offsets[index] + 1 : argument_offsets[index] + cardinality(parameter_names)]),
+                   rejection ->> 'code', rejection ->> 'reason', rejection ->> 'detail', CASE WHEN mutation_id = 0 THEN '$transaction' ELSE deployed.name END,
+                   CASE WHEN mutation_id = 0 THEN muster.describe_calls((write_checks ->> 'call_ids')::bigint[], arguments[argument_offsets[index] + 1 :])
+                        ELSE jsonb_object(parameter_names, arguments[argument_offsets[index] + 1 : argument_offsets[index] + cardinality(parameter_names)]) END,
                    write_checks -> 'shown_rows'
             FROM (SELECT) AS one_row LEFT JOIN muster.mutations AS deployed ON deployed.id = mutation_id;
             doubts := NULL;

@@ -113,13 +113,12 @@ DECLARE
     key_names name[];
     row_hash bigint;
 BEGIN
-    SELECT name, statements,
-           array_agg(muster.format_statement(part, arguments, assumptions, column_lists[number]) ORDER BY number) AS texts,
-           array_agg(muster.format_statement(part -> 'source', arguments, assumptions, NULL) ORDER BY number) AS sources,
-           array_agg(muster.format_statement(part -> 'key_count', arguments, NULL, NULL) ORDER BY number) AS key_counts
-    INTO mutation FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number),
-        LATERAL (SELECT CASE WHEN assumptions IS NULL THEN own ELSE own -> 'trial' END) AS p (part)
-    WHERE id = mutation_id GROUP BY id;
+    SELECT name, statements, parts.* INTO mutation FROM muster.find_mutation(mutation_id), LATERAL (
+        SELECT array_agg(muster.format_statement(part, arguments, assumptions, column_lists[number]) ORDER BY number) AS texts,
+               array_agg(muster.format_statement(part -> 'source', arguments, assumptions, NULL) ORDER BY number) AS sources,
+               array_agg(muster.format_statement(part -> 'key_count', arguments, NULL, NULL) ORDER BY number) AS key_counts
+        FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number),
+            LATERAL (SELECT CASE WHEN assumptions IS NULL THEN own ELSE own -> 'trial' END) AS p (part)) AS parts;
     PERFORM muster.assume_role(nullif(mutation.statements -> 0 -> 'role', 'null'));
     FOR position IN 1 .. cardinality(mutation.texts) LOOP
         statement := mutation.statements -> (position - 1);
@@ -179,8 +178,15 @@ BEGIN
         effects := effects || muster.group_by_column('statement ' || position, returned_rows[position]);
     END LOOP;
     PERFORM set_config('muster.effects', effects::text, true);
-    RETURN CASE WHEN failed_number IS NULL THEN NULL
-                WHEN key_count IS NULL THEN muster.report_row_count(mutation.name, failed_number, row_count)
-                ELSE muster.report_key_count(mutation.name, failed_number, row_count, key_count) END;
+    IF failed_number IS NULL THEN
+        RETURN NULL;
+    ELSIF statement ? 'call_number' THEN
+        mutation.name := statement ->> 'call_name';
+        failed_number := statement -> 'call_statement';
+    END IF;
+    RETURN muster.report_call(
+        CASE WHEN key_count IS NULL THEN muster.report_row_count(mutation.name, failed_number, row_count)
+             ELSE muster.report_key_count(mutation.name, failed_number, row_count, key_count) END,
+        (statement -> 'call_number')::bigint);
 END $$;
 

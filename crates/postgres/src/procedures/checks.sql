@@ -20,6 +20,7 @@
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
 --   tracing             further assumptions, with which such trials are traced (read_tracing.sql)
+--   call_ids            the mutations that it calls, if it is a transaction (transactions.sql)
 --   shown_rows          the rows for which its device predicted it, which its rejection records
 
 CREATE OR REPLACE FUNCTION muster.run_statements(
@@ -89,9 +90,8 @@ DECLARE
 BEGIN
     SELECT own, jsonb_build_object('keys', ARRAY(
         SELECT muster.create_key(value, own) FROM jsonb_array_elements(statements))) || checks
-    INTO own_arguments, checks FROM muster.mutations,
-        LATERAL (SELECT arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]) AS a (own)
-    WHERE id = mutation_id;
+    INTO own_arguments, checks FROM muster.find_mutation(mutation_id),
+        LATERAL (SELECT arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]) AS a (own);
     FOR trial_checks IN
         SELECT checks || jsonb_build_object('assumptions', own || coalesce(checks -> 'tracing', '{}'))
         FROM muster.list_assumptions(mutation_id, own_arguments, rejections) AS own
@@ -135,7 +135,7 @@ BEGIN
         outcomes[failed_index] := outcome || jsonb_build_object('unstable_names', unstable_names::text);
     END LOOP;
     IF no_row_reason IS NULL AND NOT checks ? 'tracing' AND (
-        SELECT statements @? '$[*].trial.**.uses[*] ? (@.is_traceable == true)' FROM muster.mutations WHERE id = mutation_id)
+        SELECT statements @? '$[*].trial.**.uses[*] ? (@.is_traceable == true)' FROM muster.find_mutation(mutation_id))
     THEN
         RETURN muster.run_after_trials(mutation_id, arguments, argument_offset, checks || jsonb_build_object(
             'rejected_writes', rejections, 'tracing', jsonb_build_object('rejected_rows', muster.list_rejected_rows(rejections))));

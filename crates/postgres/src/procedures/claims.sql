@@ -52,7 +52,7 @@ BEGIN
     effect := current_setting('muster.effects');
     FOR target IN
         SELECT number, (own ->> 'table')::regclass AS table_id, coalesce(keys -> (number::integer - 1), muster.create_key(own, arguments)) AS key
-        FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number) WHERE id = mutation_id
+        FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number)
     LOOP
         CONTINUE WHEN target.key = '{}';
         EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s', target.table_id, muster.format_condition(target.key)) INTO content;
@@ -131,7 +131,7 @@ CREATE OR REPLACE FUNCTION muster.run_claims_trial(
     mutation_id bigint, arguments text[], keys jsonb, claims text, OUT effect jsonb, OUT drawn_values jsonb)
 LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
-    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
     old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes() END;
 BEGIN
     IF claims IS NULL THEN
@@ -206,7 +206,7 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.compare_claims(mutation_id bigint, arguments text[], checks jsonb) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     recorded_arguments text[] := arguments;
     recorded_claims text := checks ->> 'recorded_claims';
     claims text := current_setting('request.jwt.claims', true);

@@ -42,6 +42,7 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.list_rejected_calls(rejections jsonb)
 RETURNS TABLE (code text, statement jsonb, arguments text[], shown_row jsonb) LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    rejections := muster.split_transactions(rejections);
     RETURN QUERY
     WITH definitions AS MATERIALIZED (
         SELECT name, parameter_names, own - '{trial, uses, names}'::text[] || jsonb_build_object('calls', own #> '{names,calls}') AS part
@@ -242,8 +243,8 @@ BEGIN
         WHERE combination >> ((number - 1) % 4)::integer & 1 = 1))
     FROM muster.list_rejected_statements(rejections) AS rejected_statements, LATERAL (SELECT ARRAY(
              SELECT DISTINCT column_use ->> 'open_comparison'
-             FROM muster.mutations, jsonb_path_query(statements, '$[*].trial.**.uses[*] ? (@.open_comparison != null)') AS column_use
-             WHERE id = mutation_id AND muster.format_written_test(column_use, arguments, rejected_statements) IS NOT NULL
+             FROM muster.find_mutation(mutation_id), jsonb_path_query(statements, '$[*].trial.**.uses[*] ? (@.open_comparison != null)') AS column_use
+             WHERE muster.format_written_test(column_use, arguments, rejected_statements) IS NOT NULL
          ) OFFSET 0) AS own (open_ids),
          generate_series(0, (1 << least(cardinality(open_ids), 4)) - 1) AS combination,
          (VALUES (false), (true)) AS modes (keeps_equalities)

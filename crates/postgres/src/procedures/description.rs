@@ -64,7 +64,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let written = statement.iter_inserted_columns().chain(&outline.updated_columns);
     let mut description = json!({
         "sql": statement.sql,
-        "trial": needs_trial(plan).then(|| Template::describe(plan, index, &outline, &outline.comparisons)),
+        "trial": needs_trial(plan).then(|| describe_trial(plan, index)),
         "table": table.map(|own| own.name.to_sql()),
         "alias": outline.relations.first().map(|own| &own.alias),
         "role": plan.policy_role.as_ref().map(describe_role),
@@ -123,6 +123,12 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         description[key] = texts[key].take();
     }
     description
+}
+
+/// The statement at `index` in the form in which a trial can replace the results of its comparisons.
+pub(super) fn describe_trial(plan: &MutationPlan, index: usize) -> Json {
+    let outline = plan.statements[index].create_outline(&plan.parameters);
+    Template::describe(plan, index, &outline, &outline.comparisons)
 }
 
 /// The indexes of the parameters in `range` of a statement.

@@ -24,6 +24,7 @@ BEGIN
         concat('BEGIN ',
                (SELECT muster.create_dispatch_sql(array_agg(id ORDER BY id), array_agg(call_sql ORDER BY id))
                 FROM muster.mutations),
+               ' IF mutation_id = 0 THEN RETURN muster.run_transaction(arguments, argument_offset); END IF;',
                ' RAISE undefined_function USING MESSAGE = ''the mutation is not deployed'', CONSTRAINT = ''muster_wait''; END'));
     EXECUTE format(
         'CREATE OR REPLACE FUNCTION muster.get_cached_state(mutation_id bigint)
@@ -37,6 +38,7 @@ BEGIN
                         jsonb_path_query_array(bindings, '$[*].tables[*].identity') || '"muster.mutations"') AS table_sql
                 ) AS t (tables_sql)
                 WHERE bindings IS NOT NULL),
+               ' IF mutation_id = 0 THEN RETURN muster.read_transaction_state(); END IF;',
                ' RETURN muster.read_state(mutation_id); END'));
 END $$;
 

@@ -64,7 +64,7 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.has_failing_argument(mutation_id bigint, arguments text[], state text, replaces_only_nulls boolean)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     failure record := muster.try_mutation(mutation_id, arguments);
     attempt record;
     substitute text;
@@ -102,9 +102,9 @@ DECLARE
     changed_arguments text[];
 BEGIN
     FOR index, part IN
-        SELECT number, candidate FROM muster.mutations, unnest(arguments, parameter_names) WITH ORDINALITY AS parameters (argument, parameter_name, number),
+        SELECT number, candidate FROM muster.find_mutation(mutation_id), unnest(arguments, parameter_names) WITH ORDINALITY AS parameters (argument, parameter_name, number),
             LATERAL (SELECT argument UNION SELECT (regexp_matches(argument, '\w+', 'g'))[1]) AS candidates (candidate)
-        WHERE id = mutation_id AND failure.state = state AND NOT starts_with(parameter_name, 'auth_')
+        WHERE failure.state = state AND NOT starts_with(parameter_name, 'auth_')
           AND strpos(lower(failure.message), lower(candidate)) > 0
         ORDER BY length(candidate) DESC LIMIT 32
     LOOP
@@ -128,7 +128,7 @@ BEGIN
     RETURN part IS NOT NULL AND NOT EXISTS (
         SELECT FROM unnest(arguments) AS argument, (
             SELECT lower(name) FROM jsonb_object_keys(schema_record -> 'required') AS name WHERE state = '42P01'
-            UNION ALL SELECT label FROM jsonb_array_elements_text(statements #> '{0,names,labels}') AS label WHERE state = '22P02'
+            UNION ALL SELECT label FROM jsonb_array_elements_text(jsonb_path_query_array(statements, '$[*].names.labels[*]')) AS label WHERE state = '22P02'
             UNION ALL SELECT label FROM jsonb_each(schema_record -> 'labels') AS enums (name, labels), jsonb_array_elements_text(labels) AS label
             WHERE state = '22P02' AND NOT EXISTS (
                 SELECT FROM pg_enum JOIN pg_type AS t ON t.oid = enumtypid WHERE typname = enums.name::name AND enumlabel = label::name)

@@ -35,7 +35,7 @@ BEGIN
         RETURN test = 'always';
     END IF;
     SELECT deployed.statements, content, muster.get_cached_state(mutation_id) -> 'is_exclusive' INTO statements, schema_record, has_code
-    FROM muster.mutations AS deployed LEFT JOIN muster.schema_records ON hash = schema_hash WHERE id = mutation_id;
+    FROM muster.find_mutation(mutation_id) AS deployed LEFT JOIN muster.schema_records ON hash = schema_hash;
     IF test <> 'values' THEN
         RETURN muster.has_unknown_name(mutation_id, arguments, state, statements, schema_record)
             OR state IN ('42601', 'XX000') AND muster.has_unreadable_argument(state, failure ->> 'message', arguments)

@@ -49,7 +49,7 @@ END $$;
 --   records_versions   it updates a row by its key, and a trigger may raise that row's version
 CREATE OR REPLACE FUNCTION muster.describe_hidden_guards(mutation_id bigint) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
 BEGIN
     RETURN (
         SELECT nullif(jsonb_strip_nulls(jsonb_build_object(
@@ -74,7 +74,7 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.is_other_row(statement jsonb, rejected_arguments text[], mutation_id bigint, arguments text[])
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     table_id oid := to_regclass(statement ->> 'table');
     rejected_key jsonb := muster.create_key(statement, rejected_arguments);
 BEGIN
@@ -101,7 +101,7 @@ CREATE OR REPLACE FUNCTION muster.filter_hidden_writers(rejections jsonb) RETURN
 BEGIN
     RETURN (
         WITH names AS MATERIALIZED (
-            SELECT jsonb_agg(rejection) AS members FROM jsonb_array_elements(rejections) AS rejection
+            SELECT jsonb_agg(rejection) AS members FROM jsonb_array_elements(muster.split_transactions(rejections)) AS rejection
             GROUP BY rejection -> 'mutation', ARRAY(SELECT jsonb_object_keys(nullif(rejection -> 'arguments', 'null'))))
         SELECT jsonb_agg(member) FROM (
             SELECT members FROM names WHERE EXISTS (
@@ -184,7 +184,7 @@ RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     targets jsonb := muster.list_targets(mutation_id, (
         SELECT jsonb_agg(muster.create_key(own, arguments[argument_offset + 1 : argument_offset + cardinality(parameter_names)]) ORDER BY number)
-        FROM muster.mutations, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number) WHERE id = mutation_id));
+        FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number)));
     table_ids oid[] := ARRAY(SELECT DISTINCT to_regclass(own ->> 'table') FROM jsonb_array_elements(targets) AS own);
     old_counts jsonb := muster.count_session_changes(table_ids);
     seen_write jsonb := muster.describe_lost_write(jsonb_build_object('known_at_us', checks -> 'seen_at_us'), device);

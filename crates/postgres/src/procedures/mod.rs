@@ -1,5 +1,6 @@
 //! Generates the PL/pgSQL that runs a catalog's mutations.
 
+mod call_forms;
 mod description;
 mod observers;
 mod returned_keys;
@@ -7,9 +8,11 @@ mod upgrade;
 
 use muster_catalog::order_guards;
 use muster_plan::{
-    Action, Catalog, MutationPlan, Parameter, RowCount, Statement, Type, quote_literal,
+    Action, Catalog, DefinitionId, MutationPlan, Parameter, RowCount, Statement, Type,
+    quote_literal,
 };
 
+use self::call_forms::create_call_forms_sql;
 use self::description::{
     create_counted_select, create_key_count_sql, describe_role, describe_statement,
     find_counted_source,
@@ -29,9 +32,14 @@ const SEARCH_PATH_SQL: &str =
     "SELECT set_config('search_path', coalesce(string_agg(quote_ident(name), ', '), ''), true)
 FROM unnest(current_schemas(false)) AS name WHERE name !~ '^pg_temp_';\n";
 
-/// The key of `plan` in `muster.mutations`.
+/// The id by which the procedures know `plan`. All transactions have the same one.
+pub(crate) fn get_procedure_id(plan: &MutationPlan) -> DefinitionId {
+    if plan.is_transaction() { DefinitionId::default() } else { plan.id }
+}
+
+/// The key of `plan` in `muster.mutations`, or 0 for a transaction.
 pub(crate) fn get_mutation_id(plan: &MutationPlan) -> i64 {
-    i64::from_be_bytes(plan.id.0)
+    i64::from_be_bytes(get_procedure_id(plan).0)
 }
 
 /// The SQL that creates a function for each mutation of `catalog`, and the functions that call
@@ -82,6 +90,7 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
             )
         })
     }));
+    let call_forms = create_call_forms_sql(plan);
     let plan = &move_enum_casts(plan);
     let function_name = format!("muster.mutation_{id:016x}");
     let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
@@ -94,11 +103,11 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         sql = format!("DO {};\n", quote_literal(&block));
     }
     format!(
-        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore, shared_functions)\n\
-         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}, {}\n\
+        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore, shared_functions, call_forms)\n\
+         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}, {}, {call_forms}\n\
          FROM CAST({statements} AS jsonb) AS own\n\
          ON CONFLICT (id) DO UPDATE \
-         SET call_sql = excluded.call_sql, statements = excluded.statements, \
+         SET call_sql = excluded.call_sql, statements = excluded.statements, call_forms = excluded.call_forms, \
          {assignments};\n\n",
         quote_literal(&plan.name),
         quote_literal(&format!("{function_name}(arguments, argument_offset)")),
@@ -110,7 +119,8 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
 /// `plans_sql` comes from [`create_plan_sql`], and `compiled_ids` are its plans of [`PlanOrigin::Compiled`].
 fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = i64>) -> String {
     let sql = SEARCH_PATH_SQL.to_owned() + plans_sql;
-    sql + include_str!("error_causes.sql")
+    sql + include_str!("transactions.sql")
+        + include_str!("error_causes.sql")
         + include_str!("violations.sql")
         + include_str!("errors.sql")
         + include_str!("dependencies.sql")

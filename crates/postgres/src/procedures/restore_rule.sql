@@ -223,7 +223,7 @@ CREATE OR REPLACE FUNCTION muster.run_unless_superseded(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     is_replay boolean := checks ? 'latest_us';
     -- The others are traced only for the sake of the writes that follow them.
     is_checked boolean := checks ? 'is_in_doubt' OR NOT mutation.applies_after_restore AND NOT checks ? 'is_current';

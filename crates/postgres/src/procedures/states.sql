@@ -6,9 +6,11 @@
 --   code_version          otherwise, if it is exclusive, the result of muster.get_code_version for which it does not
 --   constraint_modes_sql  the result of muster.format_constraint_modes
 --   is_outdated           it must run dynamically
+--   has_role              present if it has a policy role
 --   hidden_guards         the result of muster.describe_hidden_guards
 --   effect_scope          the result of muster.describe_effect_scope
 --   name_version          the result of muster.read_name_version for `words` and `has_application_calls`
+-- muster.read_transaction_state combines those of a transaction's calls, so it must know each member.
 
 -- The SQL that gives the deferrable constraints which `statements` can reach their initial modes, or NULL if there are none.
 CREATE OR REPLACE FUNCTION muster.format_constraint_modes(statements jsonb, reaches_any_table boolean) RETURNS text
@@ -90,7 +92,7 @@ BEGIN
         words := ARRAY(SELECT DISTINCT unnest(words || (effect_scope ->> 'names')::name[]) ORDER BY 1);
     END IF;
     RETURN jsonb_strip_nulls(jsonb_build_object(
-        'effect_scope', effect_scope - 'names',
+        'effect_scope', effect_scope - 'names', 'has_role', nullif(mutation.statements #> '{0,role}' <> 'null', false),
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'commits_alone', nullif(commits_alone, false), 'code_version', CASE WHEN NOT commits_alone THEN code_version END,
         'constraint_modes_sql', CASE WHEN NOT commits_alone THEN muster.format_constraint_modes(mutation.statements, is_exclusive) END,

@@ -75,7 +75,7 @@ BEGIN
         write_checks := coalesce(checks[dependent_index], '{}');
         CONTINUE WHEN write_checks ? 'rejection';
         checks[dependent_index] := write_checks || CASE
-            WHEN (SELECT statements -> 0 -> 'trial' <> 'null' FROM muster.mutations WHERE id = mutation_ids[dependent_index])
+            WHEN mutation_ids[dependent_index] = 0 OR (SELECT statements -> 0 -> 'trial' <> 'null' FROM muster.mutations WHERE id = mutation_ids[dependent_index])
             THEN jsonb_build_object('rejected_writes', coalesce(write_checks -> 'rejected_writes', '[]') || rejected_writes)
             ELSE '{"rejection": {"code": "dependency_rejected", "reason": "the write rests on a value of an earlier write that was rejected"}}' END;
     END LOOP;

@@ -6,9 +6,9 @@ LANGUAGE sql STABLE AS $$
     SELECT coalesce(jsonb_agg(
         jsonb_build_object('table', statement -> 'table', 'key', key)
         ORDER BY number), '[]')
-    FROM muster.mutations, ROWS FROM (jsonb_array_elements(statements), jsonb_array_elements(keys))
+    FROM muster.find_mutation(mutation_id), ROWS FROM (jsonb_array_elements(statements), jsonb_array_elements(keys))
          WITH ORDINALITY AS s (statement, key, number)
-    WHERE id = mutation_id AND key <> '{}'
+    WHERE key <> '{}'
 $$;
 
 -- The condition that each column in `columns` has its value.

@@ -59,7 +59,7 @@ CREATE OR REPLACE FUNCTION muster.run_guard_trial(
     OUT written_values jsonb, OUT counts jsonb, OUT updated_prefixes text[], OUT is_invalid boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
-    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
     table_ids oid[] := muster.get_cached_table_ids();
     old_counts jsonb := muster.count_session_changes(table_ids);
     failed_table text;
@@ -136,7 +136,7 @@ END $$;
 -- Without a valid substitute, nothing is shown.
 CREATE OR REPLACE FUNCTION muster.is_only_stored(mutation_id bigint, arguments text[], number integer) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    statements jsonb := (SELECT own.statements FROM muster.mutations AS own WHERE id = mutation_id);
+    statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
     type_name text := (
         SELECT concat(own ->> 'type', own ->> 'dimensions') FROM jsonb_path_query(statements, '$[*].names.parameter_uses[*]') AS own
         WHERE own -> 'number' = to_jsonb(number) LIMIT 1);

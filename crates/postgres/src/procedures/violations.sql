@@ -13,7 +13,7 @@ CREATE OR REPLACE FUNCTION muster.has_caused_violation(
     failed_table text, failed_column text, failed_constraint text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    mutation muster.mutations := (SELECT deployed FROM muster.mutations AS deployed WHERE id = mutation_id);
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     statements jsonb := mutation.statements;
     has_code boolean := muster.get_cached_state(mutation_id) -> 'is_exclusive';
     failed record;

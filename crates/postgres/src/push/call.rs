@@ -16,7 +16,7 @@ use super::request::{Mutation, PushRequest};
 use crate::error::Error;
 use crate::pool::DatabaseSession;
 use crate::procedures::get_mutation_id;
-use crate::sql::escape_nul;
+use crate::sql::{escape_nul, join};
 
 const UNDECLARED_RESTORE_REASON: &str =
     "the database lacks a write that was confirmed, and no operator has declared a restore";
@@ -83,9 +83,16 @@ impl WriteArrays {
                 self.arguments.push(text);
             }
         }
-        if let Some(rejection) = rejection {
+        let call_ids = call.filter(|(plan, _)| plan.is_transaction()).map(|(plan, _)| {
+            json!(format!(
+                "{{{}}}",
+                join(&plan.calls, |own| i64::from_be_bytes(own.id.0).to_string())
+            ))
+        });
+        for (name, value) in [("call_ids", call_ids), ("rejection", rejection)] {
+            let Some(value) = value else { continue };
             let mut object: Json = checks.and_then(|text| text.parse().ok()).unwrap_or_default();
-            object["rejection"] = rejection;
+            object[name] = value;
             checks = Some(object.to_string());
         }
         if checks.is_some() {

@@ -9,6 +9,7 @@ use muster_protocol::{Basis, DeviceId, StreamCursor, StreamId};
 use muster_writes::{LockSet, Push};
 
 use super::conditions::Conditions;
+use crate::procedures::get_procedure_id;
 
 /// Consecutive mutations of one write stream, any number of them.
 #[derive(Clone, Debug, Default)]
@@ -66,7 +67,7 @@ impl PushRequest {
             stream_id: self.stream_id,
             first_sequence: self.first_sequence,
             locks: LockSet::new(self.contention_key, indexed_calls),
-            mutation_ids: calls.map(|call| call.map(|(plan, _)| plan.id)).collect(),
+            mutation_ids: calls.map(|call| call.map(|(plan, _)| get_procedure_id(plan))).collect(),
             is_isolated: self.is_isolated,
             arrival_time: self.pending_since.unwrap_or_else(Instant::now) - start_time,
             payload: create_payload(self),

@@ -51,6 +51,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/18_shared_transactions.sql"),
     include_str!("migrations/19_attachments.sql"),
     include_str!("migrations/20_shards.sql"),
+    include_str!("migrations/21_transactions.sql"),
 ];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the

@@ -16,6 +16,7 @@ mod push_differential;
 mod push_forms;
 mod push_replays;
 mod push_sharing;
+mod push_transactions;
 mod push_verdicts;
 mod relay;
 mod schema;

@@ -1,7 +1,7 @@
 //! Random backlogs, compared with each write's own SQL in a transaction and a session of its own.
 
 use futures_util::future::join_all;
-use muster_plan::{Action, MutationPlan, Value};
+use muster_plan::{Action, Value};
 use muster_postgres::{Client, Mutation, Options, PushOutcome, PushRequest};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -151,11 +151,15 @@ async fn start_fixture() -> Fixture {
 }
 
 /// The code of the rejection, if there is one.
-async fn run_alone(client: &Client, plan: &MutationPlan, parameters: &[Value]) -> Option<String> {
+async fn run_alone(client: &Client, calls: &[Mutation]) -> Option<String> {
     client.batch_execute("DISCARD ALL").await.unwrap();
     client.batch_execute("BEGIN").await.unwrap();
     let run_statements = async {
-        for statement in &plan.statements {
+        let statements = calls.iter().flat_map(|call| {
+            let Mutation::Run { plan, parameters } = call else { unreachable!() };
+            plan.statements.iter().map(move |statement| (statement, parameters))
+        });
+        for (statement, parameters) in statements {
             let mut sql = statement.sql.clone();
             for (index, range) in muster_plan::list_placeholders(&statement.sql).into_iter().rev() {
                 let Value::Int(value) = parameters[index] else { panic!("{parameters:?}") };
@@ -196,8 +200,33 @@ fn create_backlog(fixture: &Fixture, owner: u8, random: &mut StdRng) -> Vec<Muta
     mutations
 }
 
+/// Divides `calls` into writes of up to `call_count_max`. A call that changes its session stays alone, because a node undoes that after each.
+fn divide_calls(
+    calls: Vec<Mutation>,
+    call_count_max: usize,
+    random: &mut StdRng,
+) -> Vec<Vec<Mutation>> {
+    let changes_session = |call: &Mutation| matches!(call, Mutation::Run { plan, .. } if plan.statements[0].sql.contains("change_session"));
+    let writes = calls.chunk_by(|left, right| {
+        !changes_session(left)
+            && !changes_session(right)
+            && call_count_max > 1
+            && random.random_bool(0.5)
+    });
+    writes.flat_map(|own| own.chunks(call_count_max)).map(Vec::from).collect()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn backlogs_give_the_outcome_of_each_writes_own_sql_in_its_own_transaction() {
+    compare_backlogs(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_give_the_outcome_of_their_calls_sql_between_begin_and_commit() {
+    compare_backlogs(4).await;
+}
+
+async fn compare_backlogs(call_count_max: usize) {
     let (fixture, reference) = (start_fixture().await, start_fixture().await);
     let options = Options { push_connection_count: 2, ..Options::new(&fixture.server.get_url()) };
     let (mut node, client) = (Node::start(options).await, reference.connect().await);
@@ -209,12 +238,16 @@ async fn backlogs_give_the_outcome_of_each_writes_own_sql_in_its_own_transaction
         [&fixture, &reference].iter().for_each(|own| drop(own.run_sql(migration)));
         let mut requests = Vec::new();
         for (owner, sequence) in (1..).zip(&mut sequences) {
-            let request =
-                create_push(owner, *sequence + 1, create_backlog(&fixture, owner, &mut random));
-            for mutation in &request.mutations {
-                let Mutation::Run { plan, parameters } = mutation else { unreachable!() };
+            let mut request = create_push(owner, *sequence + 1, Vec::new());
+            let backlog = create_backlog(&fixture, owner, &mut random);
+            for calls in divide_calls(backlog, call_count_max, &mut random) {
                 *sequence += 1;
-                let code = run_alone(&client, plan, parameters).await;
+                let code = run_alone(&client, &calls).await;
+                request.mutations.push(if calls.len() > 1 {
+                    create_transaction(calls)
+                } else {
+                    calls[0].clone()
+                });
                 rejections.extend(code.map(|code| (owner, *sequence, code)));
             }
             requests.push(PushRequest { contention_key: (owner % 2).into(), ..request });
@@ -236,7 +269,10 @@ async fn backlogs_give_the_outcome_of_each_writes_own_sql_in_its_own_transaction
         assert_eq!(fixture.run_sql(sql), Vec::from_iter(expected).join("\n"), "round {round}");
         assert_eq!(fixture.run_sql(DUMP_SQL), reference.run_sql(DUMP_SQL), "round {round}");
         let sql = "SELECT count(*) > count(DISTINCT pg_xact_commit_timestamp(xmin)) FROM sums";
-        assert!(round > 0 || fixture.run_sql(sql) == "t", "no declared writes have shared");
+        assert!(
+            round > 0 || call_count_max > 1 || fixture.run_sql(sql) == "t",
+            "no declared writes have shared"
+        );
     }
     assert!(wait_count > 0);
     for code in ["no_row", "22012", "23505", "P0001", "WK009"] {

@@ -242,6 +242,19 @@ pub fn create_call(catalog: &Catalog, name: &str, values: serde_json::Value) -> 
     Mutation::Run { plan, parameters }
 }
 
+/// One write that runs `calls`.
+pub fn create_transaction(calls: impl IntoIterator<Item = Mutation>) -> Mutation {
+    let (mut plans, mut values) = (Vec::new(), Vec::new());
+    for call in calls {
+        let Mutation::Run { plan, parameters } = call else { panic!("{call:?} does not run") };
+        plans.push(plan);
+        values.extend(parameters);
+    }
+    let plan = muster_plan::MutationPlan::create_transaction(&plans).unwrap();
+    values.push(plan.encode_call_ids());
+    Mutation::Run { plan: plan.into(), parameters: values }
+}
+
 /// A push of the device whose id, stream id and contention key all derive from `number`.
 pub fn create_push(number: u8, first_sequence: u64, mutations: Vec<Mutation>) -> PushRequest {
     PushRequest {

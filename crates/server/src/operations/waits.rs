@@ -98,9 +98,16 @@ fn describe_call(node: &Node, pushed: &PushedMutation) -> Option<(String, JsonOb
     else {
         return None;
     };
-    let arguments = plan.parameters.iter().zip(parameters).map(|(parameter, value)| {
+    let mut arguments = plan.parameters.iter().zip(parameters).map(|(parameter, value)| {
         let text = value.to_postgres_text(&parameter.value_type);
         (parameter.get_sql_name(), text.map(|text| text.replace('\0', "\\0")).into())
     });
-    Some((plan.name.to_string(), arguments.collect()))
+    if !plan.is_transaction() {
+        return Some((plan.name.to_string(), arguments.collect()));
+    }
+    let calls = plan.calls.iter().map(|call| {
+        let arguments = JsonObject::from_iter(arguments.by_ref().take(call.parameter_count));
+        serde_json::json!({"mutation": call.name, "arguments": arguments})
+    });
+    Some((plan.name.to_string(), JsonObject::from_iter([("calls".to_owned(), calls.collect())])))
 }

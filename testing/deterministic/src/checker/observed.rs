@@ -7,7 +7,9 @@ use std::sync::Arc;
 use muster_device::{
     AppliedCheckpoint, Event, MutationId, Output, QueryId, QueryResult, QueryStatus, SavedWrite,
 };
-use muster_plan::{MutationPlan, Name, QueryPlan, Value, bind_parameters, parse_arguments};
+use muster_plan::{
+    MutationPlan, Name, QueryPlan, TransactionCall, Value, bind_parameters, parse_arguments,
+};
 use muster_protocol::{Position, StreamCursor};
 
 use super::ensure;
@@ -136,15 +138,22 @@ impl Observed {
 impl World {
     pub fn record_write(&mut self, device: usize, write: SavedWrite) -> Step {
         let state = &mut self.devices[device];
-        let plan = self
-            .application
-            .get_catalog()
-            .find_mutation(&write.name)
-            .expect("the workload uses the catalog")
-            .clone();
-        let claims = create_claims(state.user_id);
-        let parameters = parse_arguments(&plan.parameters, &write.arguments)
-            .and_then(|values| bind_parameters(&plan.parameters, values, &claims));
+        let (catalog, claims) = (self.application.get_catalog(), create_claims(state.user_id));
+        let (plan, parameters) = match catalog.find_mutation(&write.name) {
+            Some(plan) => {
+                let values = parse_arguments(&plan.parameters, &write.arguments);
+                (
+                    plan.clone(),
+                    values.and_then(|own| bind_parameters(&plan.parameters, own, &claims)),
+                )
+            }
+            None => {
+                let calls = TransactionCall::parse_arguments(&write.arguments);
+                let bound = calls.and_then(|calls| catalog.bind_transaction(&calls, &claims));
+                let (plan, parameters) = bound.expect("the workload uses the catalog");
+                (plan.into(), Ok(parameters))
+            }
+        };
         let cursor = StreamCursor { stream_id: write.stream_id, sequence: write.sequence };
         // An image can come from the image of an earlier write that some membership lacks.
         let Observed { shown, writes, .. } = &state.observed;

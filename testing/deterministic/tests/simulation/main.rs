@@ -21,6 +21,15 @@ fn promises_hold_and_every_branch_is_reached() {
     assert_eq!(coverage.get_unreached(), []);
 }
 
+#[test]
+fn promises_hold_with_transactions() {
+    for seed in 0..HISTORY_COUNT / 3 {
+        let options = Options { has_transactions: true, ..Options::default() };
+        let violations = run_history(seed, options).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+}
+
 /// `journal/bugs/rare-histories-lose-or-keep-a-row.md` lists what each of these has found.
 #[test]
 fn promises_hold_in_rare_histories() {
