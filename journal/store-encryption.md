@@ -15,6 +15,20 @@ file would still decrypt everything. One conversion in place then serves both th
 Natively the cipher is a VFS around SQLite's own, which needs unsafe code. In WebAssembly it is inside the SDK's file, because
 that file system reads WAL headers to claim quota, and combines writes.
 
+## Review
+
+A reader who had not written it compared `vfs.rs` and `raw_file.rs` with SQLite's contracts, and found no fault in the unsafe code: the file's
+layout and alignment, a failed `xOpen`, short reads, the files of `VACUUM`, and the order in which the descriptors of a conversion close.
+
+**Found.** Without authentication, only checksums keep damage off the screen, and retained rows had none. A flipped bit changed a shown value
+without a key, and with one it replaces 16 bytes, which a UUID or a `bytea` accepts. They now have a checksum. A test flips a bit in each used byte or block of the rows' tables.
+
+**The mode stays our own 25 lines,** over the `aes` crate. RustCrypto's `xts` is an empty placeholder, `xts-mode` is 14 times slower, and ring has no XTS.
+A property test compares the output with that of `xts-mode`.
+
+Left, because each needs two faults at once: damage to the key file's newest slot after a crash in a conversion encrypts one chunk twice, which is then
+ordinary damage. An opening without a key, after the key file is lost, deletes the queue's WAL.
+
 ## Wrong guesses
 
 - The first native VFS crashed. Its file had a `u128`, which needs an alignment of 16, and SQLite gives 8. A constant assertion now checks that.

@@ -52,6 +52,7 @@ const FORMAT: Format = Format {
         super::parity::MIGRATION,
         super::commits::MIGRATION,
         super::entries::MIGRATION,
+        super::retained::CHECKSUM_MIGRATION,
     ],
 };
 

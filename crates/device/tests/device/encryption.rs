@@ -112,6 +112,62 @@ fn any_damaged_page_is_repaired_or_costs_only_its_writes() {
     assert!(discarding_page_count <= 1);
 }
 
+/// `low_stock` shows the confirmed row `(2, 6)`, and `(1, 4)`, which it retains for a pending write.
+fn create_store_with_retained_row() -> Script {
+    let mut script = Script::start(&[("low_stock", &[(1, 5), (2, 5)])]);
+    script.take_part(1);
+    let update = script.create_delta("low_stock", &[(1, 5), (2, 5)], &[(2, 6)]);
+    script.receive_checkpoint(&[0], vec![update], &[]);
+    script.close();
+    script
+}
+
+/// Flips one bit of `STORE-confirmed` at each offset in turn. Returns how often a row was then missing.
+fn check_damaged_rows(script: &mut Script, key: Option<u8>, offsets: &[usize]) -> usize {
+    let (files, path) = (read_files(script), get_confirmed_path(script));
+    let is_row_missing = |offset: &&usize| {
+        files.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        let mut damaged = files[&path].clone();
+        damaged[**offset] ^= 2;
+        std::fs::write(&path, damaged).unwrap();
+        reopen_with_keys(script, key, None).unwrap_or_else(|error| panic!("{offset}: {error}"));
+        script.subscribe("low_stock");
+        let rows = script.get_rows("low_stock");
+        script.close();
+        assert!(rows.iter().all(|row| [(1, 4), (2, 6)].contains(row)), "{offset}: {rows:?}");
+        rows.len() < 2
+    };
+    offsets.iter().filter(is_row_missing).count()
+}
+
+fn get_confirmed_path(script: &Script) -> PathBuf {
+    script.config.store_path.with_file_name("store-confirmed")
+}
+
+/// With a key, one flipped bit changes all 16 bytes of its block.
+#[test]
+fn a_damaged_row_is_never_shown_with_or_without_a_key() {
+    let mut script = create_store_with_retained_row();
+    let path = get_confirmed_path(&script);
+    let sql = "SELECT rootpage FROM sqlite_schema
+               WHERE name IN ('queries', 'entries', 'entry_changes', 'retained_rows')";
+    let page_numbers: Vec<usize> =
+        (rusqlite::Connection::open(&path).unwrap().prepare(sql).unwrap())
+            .query_map([], |row| row.get(0))
+            .and_then(Iterator::collect)
+            .unwrap();
+    let bytes = std::fs::read(path).unwrap();
+    let offsets = page_numbers.iter().flat_map(|number| (number - 1) * 4096..number * 4096);
+    let mut offsets = Vec::from_iter(offsets.filter(|&offset| bytes[offset] != 0));
+    assert!(check_damaged_rows(&mut script, None, &offsets) > 0);
+
+    let mut script = create_store_with_retained_row();
+    reopen_with_keys(&mut script, Some(1), None).unwrap();
+    script.close();
+    offsets.dedup_by_key(|offset| *offset / 16);
+    assert!(check_damaged_rows(&mut script, Some(1), &offsets) > 0);
+}
+
 #[test]
 fn deletion_needs_the_key_unless_it_discards_writes() {
     let (script, _) = create_encrypted_store();
