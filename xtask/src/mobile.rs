@@ -1,4 +1,4 @@
-//! Generates the Kotlin and Swift bindings, and tests the Kotlin SDK on the JVM.
+//! Generates the Kotlin and Swift bindings, starts their tests' cluster, and tests the Kotlin SDK on the JVM.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -44,6 +44,7 @@ pub fn run_benchmark(arguments: &BenchmarkArguments) -> anyhow::Result<()> {
         "build --profile {profile} -p muster-mobile -p muster-cli --features muster-mobile/bindgen"
     )))?;
     Kotlin::install()?.run_program(name, "--benchmark")?;
+    crate::swift::Swift::install()?.run_program(name, "--benchmark")?;
     run_command(&mut create_cargo_command(&format!(
         "test --profile {profile} --package muster-cli --test cli sdk_benchmark -- --ignored --nocapture"
     )))
@@ -99,23 +100,9 @@ impl Kotlin {
     /// Runs the Kotlin test program with `argument` against a new cluster, on the Rust build in
     /// `target/{name}`.
     fn run_program(&self, name: &str, argument: &str) -> anyhow::Result<()> {
-        let psql = install_postgres()?.get_directory().join("psql");
-        let programs = get_repository_root().join("target").join(name);
-        let muster = programs.join("muster");
-        let library = format!("target/{name}/libmuster_mobile{}", env::consts::DLL_SUFFIX);
-        run_command(&mut create_command(
-            programs.join("uniffi-bindgen"),
-            &format!(
-                "generate --library {library} --language kotlin --language swift --no-format \
-                 --out-dir {OUTPUT_DIRECTORY}/bindings"
-            ),
-        ))?;
-
-        let directory = TemporaryDirectory::create()?;
-        let data_directory = directory.get_path().join("data");
-        let (_cluster, database_url) = start_cluster(&muster, &data_directory)?;
-        let generate = format!("generate {APPLICATION} --output {OUTPUT_DIRECTORY}/Application.kt");
-        run_command(create_command(&muster, &generate).args(["--database-url", &database_url]))?;
+        generate_bindings(name, "kotlin", Path::new(&format!("{OUTPUT_DIRECTORY}/bindings")))?;
+        let cluster = TestCluster::start(name)?;
+        cluster.generate_code(Path::new(&format!("{OUTPUT_DIRECTORY}/Application.kt")))?;
         let sources = format!(
             "{OUTPUT_DIRECTORY}/bindings/uniffi {OUTPUT_DIRECTORY}/Application.kt \
              sdks/mobile/kotlin/src sdks/mobile/kotlin/tests -d {OUTPUT_DIRECTORY}/tests.jar"
@@ -125,7 +112,7 @@ impl Kotlin {
         let mut command = create_command("java", &format!("-Djna.library.path=target/{name} -cp"));
         command.arg(format!("{OUTPUT_DIRECTORY}/tests.jar:{}", self.get_class_path()));
         run_command(
-            command.arg("muster.tests.MainKt").args([muster, psql, data_directory]).arg(argument),
+            command.arg("muster.tests.MainKt").args(cluster.list_arguments()?).arg(argument),
         )
     }
 
@@ -145,6 +132,49 @@ impl Kotlin {
         ensure!(actual == expected, "expected errors on lines {expected:?} of {path}:\n{messages}");
         eprintln!("test wrong names and arguments do not compile ... ok");
         Ok(())
+    }
+}
+
+/// The generator and the library are in `target/{profile_directory}`.
+pub fn generate_bindings(
+    profile_directory: &str,
+    language: &str,
+    output_directory: &Path,
+) -> anyhow::Result<()> {
+    let programs = get_repository_root().join("target").join(profile_directory);
+    let arguments = format!("generate --language {language} --no-format --out-dir");
+    let mut command = create_command(programs.join("uniffi-bindgen"), &arguments);
+    let library = programs.join(format!("libmuster_mobile{}", env::consts::DLL_SUFFIX));
+    run_command(command.arg(output_directory).arg("--library").arg(library))
+}
+
+/// `muster dev` with the SDKs' test application.
+pub struct TestCluster {
+    /// It must end before its directory is deleted.
+    _process: SupervisedProcess,
+    directory: TemporaryDirectory,
+    muster: PathBuf,
+    database_url: String,
+}
+
+impl TestCluster {
+    pub fn start(profile_directory: &str) -> anyhow::Result<Self> {
+        install_postgres()?;
+        let muster = get_repository_root().join("target").join(profile_directory).join("muster");
+        let directory = TemporaryDirectory::create()?;
+        let (_process, database_url) = start_cluster(&muster, &directory.get_path().join("data"))?;
+        Ok(Self { _process, directory, muster, database_url })
+    }
+
+    pub fn generate_code(&self, output_path: &Path) -> anyhow::Result<()> {
+        let mut command = create_command(&self.muster, &format!("generate {APPLICATION} --output"));
+        run_command(command.arg(output_path).args(["--database-url", &self.database_url]))
+    }
+
+    /// The first arguments of a test program: `muster`, `psql` and the data directory.
+    pub fn list_arguments(&self) -> anyhow::Result<[PathBuf; 3]> {
+        let psql = install_postgres()?.get_directory().join("psql");
+        Ok([self.muster.clone(), psql, self.directory.get_path().join("data")])
     }
 }
 

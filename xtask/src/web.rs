@@ -36,10 +36,11 @@ pub fn run_browser_tests() -> anyhow::Result<()> {
     run_command(create_npm_command(&["test"])?.env("MUSTER_GECKODRIVER", geckodriver))
 }
 
-/// In Chromium and in Node.js. The caller has built `muster`.
+/// In Chromium, in Node.js and in React Native's package.
 pub fn run_scenarios() -> anyhow::Result<()> {
     install_chromium()?;
     build_sdk()?;
+    crate::rust::build_tests()?;
     run_npm(&["test", "--", "scenarios.spec"])
 }
 
@@ -154,7 +155,7 @@ fn install_wasm_bindgen() -> anyhow::Result<PathBuf> {
 }
 
 /// Returns the directory `name` of the tools cache, which `install` fills on the first call.
-fn install_tool(
+pub fn install_tool(
     name: &str,
     install: impl FnOnce(&Path) -> anyhow::Result<()>,
 ) -> anyhow::Result<PathBuf> {
@@ -166,7 +167,7 @@ fn install_tool(
 }
 
 /// `packages` are Debian's names, which the other supported package managers mostly share.
-fn install_program(name: &str, packages: &str) -> anyhow::Result<PathBuf> {
+pub fn install_program(name: &str, packages: &str) -> anyhow::Result<PathBuf> {
     if find_program(name).is_none() {
         install_packages(&["apt-get", "dnf", "pacman", "apk"].map(|manager| (manager, packages)))?;
     }

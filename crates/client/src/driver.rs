@@ -132,6 +132,11 @@ impl Driver {
         self.task.is_some() || !self.queued_requests.is_empty()
     }
 
+    /// For reading the device's state. It is `None` while the device runs.
+    pub fn get_idle_device(&mut self) -> Option<&mut Device> {
+        self.device.as_deref_mut()
+    }
+
     pub(crate) fn share_timing(&self) -> SharedTiming {
         self.network.timing.clone()
     }

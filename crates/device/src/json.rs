@@ -2,6 +2,7 @@
 //! `docs/device-process.md` lists the lines. Print one with [`muster_plan::format_json`].
 
 mod attachments;
+pub mod javascript;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -1,11 +1,14 @@
-//! `muster_client` behind UniFFI. It only adapts types; `kotlin/` wraps the generated bindings.
+//! `muster_client` behind UniFFI. It only adapts types; `kotlin/` and `swift/` wrap the generated bindings.
 
 mod attachments;
+mod network;
+mod react_native;
 mod records;
 mod values;
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
+use std::time::Duration;
 
 use muster_client::{
     Catalog, Client, Error, Event, Events, Options, QueryResult, ResultChange, Subscription,
@@ -13,6 +16,7 @@ use muster_client::{
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
+pub use crate::react_native::call_bridge;
 use crate::records::{
     Activity, CoreChange, CoreError, CoreResult, Download, PendingWrite, Rejection, SyncStatus,
 };
@@ -34,6 +38,34 @@ pub struct CoreClient {
     publisher: Weak<watch::Sender<Activity>>,
 }
 
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct OpenArguments {
+    store_path: String,
+    urls: Vec<String>,
+    token: Option<String>,
+    catalog_json: Option<String>,
+    is_online: bool,
+    attachment_cache_size: Option<u64>,
+    encryption_key: Option<Vec<u8>>,
+    previous_encryption_key: Option<Vec<u8>>,
+}
+
+impl OpenArguments {
+    fn into_options(self) -> Result<Options, Error> {
+        let mut options = Options::new(self.store_path, self.urls, self.token);
+        options.connector = Arc::new(network::PlatformConnector);
+        options.is_online = self.is_online;
+        options.encryption_key = convert_key(self.encryption_key)?;
+        options.previous_encryption_key = convert_key(self.previous_encryption_key)?;
+        self.attachment_cache_size.inspect(|&size| options.storage.attachment_cache_size = size);
+        let catalog = self.catalog_json.map(|json| Catalog::from_json(json.as_bytes())).transpose();
+        options.catalog =
+            catalog.map_err(|error| Error::InvalidOption(format!("catalog: {error}")))?;
+        Ok(options)
+    }
+}
+
 #[uniffi::export]
 #[allow(clippy::too_many_arguments, reason = "they are the named arguments of `Client.open`")]
 pub async fn open_client(
@@ -46,13 +78,17 @@ pub async fn open_client(
     encryption_key: Option<Vec<u8>>,
     previous_encryption_key: Option<Vec<u8>>,
 ) -> Result<Arc<CoreClient>, CoreError> {
-    let mut options = Options::new(store_path, urls, token);
-    options.is_online = is_online;
-    options.encryption_key = convert_key(encryption_key)?;
-    options.previous_encryption_key = convert_key(previous_encryption_key)?;
-    attachment_cache_size.inspect(|&size| options.storage.attachment_cache_size = size);
-    let catalog = catalog_json.map(|json| Catalog::from_json(json.as_bytes())).transpose();
-    options.catalog = catalog.map_err(|error| Error::InvalidOption(format!("catalog: {error}")))?;
+    let arguments = OpenArguments {
+        store_path,
+        urls,
+        token,
+        catalog_json,
+        is_online,
+        attachment_cache_size,
+        encryption_key,
+        previous_encryption_key,
+    };
+    let options = arguments.into_options()?;
     let opening = RUNTIME.spawn(Client::open_with_events(options));
     let (client, events) = opening.await.map_err(|error| Error::Store(error.to_string()))??;
     let (sender, activity) = watch::channel(Activity::default());
@@ -182,6 +218,16 @@ impl CoreClient {
         let activity =
             receiver.wait_for(|activity| Some(activity.event_count) != event_count).await;
         Ok(activity.map_err(|_| Error::Closed)?.clone())
+    }
+
+    /// Like [`Self::wait_for_activity`], and returns after a second at the latest. The device has no
+    /// event for a change of `last_error`, and Swift cannot cancel a call.
+    pub async fn poll_activity(&self, event_count: Option<u64>) -> Result<Activity, CoreError> {
+        let timeout = {
+            let _context = RUNTIME.enter();
+            tokio::time::timeout(Duration::from_secs(1), self.wait_for_activity(event_count))
+        };
+        timeout.await.unwrap_or_else(|_| Ok(self.activity.borrow().clone()))
     }
 
     /// Returns when the store can be opened again.

@@ -83,3 +83,29 @@ pub(crate) fn encode_arguments(
     });
     members.collect::<Result<_, _>>().map(Json::Object)
 }
+
+/// The microseconds since 2000 in UTC. The least and the greatest value are the infinities.
+#[uniffi::export]
+pub fn parse_timestamp(text: String) -> Option<i64> {
+    match Value::from_json(&Type::TimestampTz, &text.into()) {
+        Ok(Value::Timestamp(microseconds)) => Some(microseconds),
+        _ => None,
+    }
+}
+
+/// The inverse of [`parse_timestamp`]. Foundation's calendar is Julian before 1582, unlike PostgreSQL's.
+#[uniffi::export]
+pub fn format_timestamp(microseconds: i64) -> CoreValue {
+    CoreValue::new(&Value::Timestamp(microseconds), &Type::TimestampTz)
+}
+
+/// Decodes the text of a `bytea`.
+#[uniffi::export]
+pub fn parse_bytes(text: String) -> Option<Vec<u8>> {
+    hex::decode(text.strip_prefix("\\x")?).ok()
+}
+
+#[uniffi::export]
+pub fn format_bytes(bytes: Vec<u8>) -> CoreValue {
+    CoreValue::new(&Value::Bytes(bytes.into()), &Type::Bytes)
+}

@@ -3,7 +3,7 @@
 import type { AttachmentHash } from './definitions.js';
 import { MusterError } from './errors.js';
 import type { Link } from './link.js';
-import type { Operation, Response } from './messages.js';
+import type { Operation, Response as DeviceResponse } from './messages.js';
 import type { AttachmentStatus } from './state.js';
 
 /** As in the device. */
@@ -29,12 +29,30 @@ export function isAvailable({ state }: AttachmentStatus): boolean {
   return state === 'local' || state === 'uploading' || state === 'stored';
 }
 
+interface Source {
+  readonly size: number;
+  readBytes(start: number, end: number): Uint8Array | Promise<Uint8Array>;
+}
+
+/** It copies a buffer, which the application may overwrite afterwards. */
+function createSource(content: Blob | BufferSource): Source {
+  if (content instanceof Blob) {
+    // React Native's `Blob` has no `arrayBuffer`.
+    const readBytes = async (start: number, end: number) =>
+      new Uint8Array(await new Response(content.slice(start, end)).arrayBuffer());
+    return { size: content.size, readBytes };
+  }
+  const view = ArrayBuffer.isView(content) ? content : new Uint8Array(content);
+  const bytes = new Uint8Array(view.buffer, view.byteOffset, view.byteLength).slice();
+  return { size: bytes.length, readBytes: (start, end) => bytes.slice(start, end) };
+}
+
 export class Attachments {
   private readonly watchers = new Set<Watcher>();
 
   constructor(
     private readonly link: Link,
-    private readonly call: (operation: Operation) => Promise<Response>,
+    private readonly call: (operation: Operation) => Promise<DeviceResponse>,
     private readonly reportError: (error: unknown) => void,
   ) {}
 
@@ -47,14 +65,14 @@ export class Attachments {
       const message = 'content must be a Blob, an ArrayBuffer or a view of one';
       throw new MusterError({ code: 'invalid_request', message });
     }
-    const blob = content instanceof Blob ? content : new Blob([content]);
-    if (blob.size > SIZE_MAX) {
+    if ((content instanceof Blob ? content.size : content.byteLength) > SIZE_MAX) {
       const message = `the attachment has more than ${SIZE_MAX} bytes (200 MB); nothing was saved`;
       throw new MusterError({ code: 'limit_exceeded', message });
     }
+    const source = createSource(content);
     for (let attemptCount = 1; ; attemptCount++) {
       try {
-        return await this.addDraft(blob);
+        return await this.addDraft(source);
       } catch (error) {
         const mayBeLost = (error as MusterError).code === 'invalid_request';
         if (!mayBeLost || attemptCount === ADD_ATTEMPT_COUNT_MAX) throw error;
@@ -88,6 +106,17 @@ export class Attachments {
     return new ReadableStream({ pull, cancel: () => cancellation.abort() });
   }
 
+  async readChunks(hash: string, signal = new AbortController().signal): Promise<Uint8Array[]> {
+    const chunks: Uint8Array[] = [];
+    for (let offset = 0; ;) {
+      signal.throwIfAborted();
+      const bytes = await this.readBytes(hash, offset, signal);
+      if (bytes.length === 0) return chunks;
+      chunks.push(bytes);
+      offset += bytes.length;
+    }
+  }
+
   receiveStatus(status: AttachmentStatus): void {
     for (const watcher of this.watchers) {
       if (watcher.hash === status.hash && watcher.status) this.updateWatcher(watcher, status);
@@ -103,16 +132,16 @@ export class Attachments {
     this.watchers.forEach((watcher) => this.failWatcher(watcher, error));
   }
 
-  private async addDraft(blob: Blob): Promise<AttachmentHash> {
+  private async addDraft(source: Source): Promise<AttachmentHash> {
     const draft = { op: 'add_attachment', draft_id: Math.floor(Math.random() * 2 ** 53) } as const;
     for (let offset = 0; ; offset += CHUNK_SIZE) {
       const end = offset + CHUNK_SIZE;
-      const bytes = new Uint8Array(await blob.slice(offset, end).arrayBuffer());
+      const bytes = await source.readBytes(offset, end);
       const { attachment } = await this.call({
         ...draft,
         offset,
         bytes,
-        has_more: end < blob.size,
+        has_more: end < source.size,
       });
       if (attachment) return attachment.hash;
     }
@@ -133,10 +162,12 @@ export class Attachments {
   private waitForDownload(hash: string, signal: AbortSignal): Promise<void> {
     signal.throwIfAborted();
     let stop = () => {};
+    let abort = () => {};
     return new Promise<void>((resolve, reject) => {
       stop = this.watchStatus(hash, ({ state }) => state !== 'downloading' && resolve(), reject);
-      signal.addEventListener('abort', () => reject(signal.reason as Error));
-    }).finally(() => stop());
+      abort = () => reject(signal.reason as Error);
+      signal.addEventListener('abort', abort);
+    }).finally(() => (stop(), signal.removeEventListener('abort', abort)));
   }
 
   private requestDownload(watcher: Watcher): void {

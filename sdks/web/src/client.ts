@@ -1,14 +1,13 @@
 import { Attachments } from './attachments.js';
 import type { AttachmentHash, Catalog, Mutation, Query, Row } from './definitions.js';
 import type { Marker } from './durability.js';
-import { appendFingerprint, copyKeys } from './encryption.js';
+import { copyKeys } from './encryption.js';
 import { type ErrorFields, MusterError } from './errors.js';
 import { ExpiryTimer } from './expiry.js';
 import { Link } from './link.js';
 import {
   type ClosedMessage,
   type EncryptionKeys,
-  MESSAGE_VERSION,
   type Operation,
   type OwnerMessage,
   type QueryTarget,
@@ -19,7 +18,7 @@ import {
   type WorkerOptions,
   type WriteKey,
 } from './messages.js';
-import { BROWSER, type DurabilitySource, type Platform } from './platform.js';
+import type { DurabilitySource, Platform } from './platform.js';
 import {
   applyChange,
   HIDDEN_RESULT,
@@ -83,6 +82,9 @@ interface OwnWorker {
 
 /** One tab's handle on a store. All tabs of an origin share the store and its connection. */
 export class Client {
+  /** @internal The entry point for browsers sets it. */
+  static defaultPlatform: Platform;
+
   private readonly link: Link;
   private readonly queries = new Map<string, LiveQuery>();
   private readonly stateListeners = new Set<() => void>();
@@ -137,7 +139,7 @@ export class Client {
     this.expiry = new ExpiryTimer(() => this.finishMessage(), signal);
     platform.watchSuspension(() => this.finishMessage(), signal);
     this.status = { ...this.state.status, ...this.durability.getDurability() };
-    this.link = new Link(name, clientId, version, {
+    this.link = new Link(platform, name, clientId, version, {
       handleOwner: () => this.restoreSession(),
       handleState: (message) => this.receiveState(message),
       handleChanges: (changes) => this.applyChanges(changes),
@@ -154,7 +156,7 @@ export class Client {
     const prepareWorker = async (workerSignal: AbortSignal): Promise<WorkerOptions> => {
       // A resumed tab has yet to learn what the others did meanwhile.
       await this.link.drainMessages();
-      const [ownerId, catalog] = [crypto.randomUUID(), options.catalog?.json];
+      const [ownerId, catalog] = [platform.createId(), options.catalog?.json];
       if (!workerSignal.aborted) {
         this.ownWorker = { ownerId, marker: this.durability.loadMarker(), signal: workerSignal };
       }
@@ -183,11 +185,11 @@ export class Client {
   }
 
   /** Opens or creates the store. It fails if the browser cannot keep the store on disk. */
-  static async open(options: ClientOptions, platform = BROWSER): Promise<Client> {
+  static async open(options: ClientOptions, platform = Client.defaultPlatform): Promise<Client> {
     platform.checkEnvironment(options.name);
-    const [clientId, lifetime] = [crypto.randomUUID(), new AbortController()];
+    const [clientId, lifetime] = [platform.createId(), new AbortController()];
     const keys = copyKeys(options);
-    const version = await appendFingerprint(await computeVersion(options.catalog), keys);
+    const version = await platform.computeVersion(options.catalog, keys);
     await platform.registerClient(clientId, lifetime.signal);
     const client = new Client(options, keys, clientId, version, lifetime, platform);
     // Every tab loads the module now, so that it can take over without a network.
@@ -220,7 +222,7 @@ export class Client {
     options: Pick<ClientOptions, 'name' | 'urls' | 'catalog' | 'encryptionKey'> & {
       discardWrites?: boolean;
     },
-    platform = BROWSER,
+    platform = Client.defaultPlatform,
   ): Promise<void> {
     const { name, urls, catalog, encryptionKey } = options;
     platform.checkEnvironment(name);
@@ -341,6 +343,19 @@ export class Client {
       parts.push(new Blob([next.value as Uint8Array<ArrayBuffer>]));
     }
     return new Blob(parts, { type: options.type ?? '' });
+  }
+
+  /** Like `getAttachment`. It also works in React Native, whose `Blob` cannot hold bytes. */
+  async getAttachmentBytes(hash: string, options: { signal?: AbortSignal } = {}) {
+    const chunks = await this.attachments.readChunks(hash, options.signal);
+    const bytes = new Uint8Array(chunks.reduce((size, chunk) => size + chunk.length, 0));
+    chunks.reduce((offset, chunk) => (bytes.set(chunk, offset), offset + chunk.length), 0);
+    return bytes;
+  }
+
+  /** Like `getAttachment`, as an object URL that the caller revokes, or in React Native a data URL. */
+  async createAttachmentUrl(hash: string, options: { signal?: AbortSignal } = {}): Promise<string> {
+    return this.platform.createUrl(await this.attachments.readChunks(hash, options.signal));
   }
 
   /** Like `getAttachment`, with only one chunk in memory. */
@@ -667,9 +682,4 @@ function mergeSettings(preferred: Settings, other: Settings): Settings {
 
 function createTarget(query: Query, values: object): QueryTarget {
   return { query: query.name, args: encodeArguments(values) };
-}
-
-async function computeVersion(catalog: Catalog | undefined): Promise<string> {
-  const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(catalog?.json));
-  return [MESSAGE_VERSION, ...new Uint32Array(digest)].join('.');
 }

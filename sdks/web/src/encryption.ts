@@ -1,5 +1,6 @@
+import type { Catalog } from './definitions.js';
 import { MusterError } from './errors.js';
-import type { EncryptionKeys } from './messages.js';
+import { type EncryptionKeys, MESSAGE_VERSION } from './messages.js';
 
 const KEY_SIZE = 32;
 const FINGERPRINT_SEPARATOR = '/';
@@ -23,7 +24,12 @@ export function copyKeys(options: {
 }
 
 /** Tabs share a worker only if their versions are equal, so a tab without the key gets no rows. */
-export async function appendFingerprint(version: string, keys: EncryptionKeys): Promise<string> {
+export async function computeVersion(
+  catalog: Catalog | undefined,
+  keys: EncryptionKeys,
+): Promise<string> {
+  const hash = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(catalog?.json));
+  const version = [MESSAGE_VERSION, ...new Uint32Array(hash)].join('.');
   if (!keys.encryptionKey) return version;
   const digest = await crypto.subtle.digest('SHA-256', Uint8Array.from(keys.encryptionKey));
   return version + FINGERPRINT_SEPARATOR + new Uint32Array(digest).join('.');

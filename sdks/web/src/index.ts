@@ -1,3 +1,8 @@
+import { Client } from './client.js';
+import { BROWSER } from './platform.js';
+
+Client.defaultPlatform = BROWSER;
+
 export { Client, type ClientOptions } from './client.js';
 export * from './definitions.js';
 export { MusterError } from './errors.js';

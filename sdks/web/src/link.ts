@@ -1,6 +1,7 @@
 import { hasSameKey } from './encryption.js';
 import { createUnknownOutcome, type ErrorFields } from './errors.js';
 import {
+  type Channel,
   type ClosedMessage,
   getChannelName,
   getRequestKey,
@@ -13,6 +14,7 @@ import {
   type TabMessage,
   type WriteKey,
 } from './messages.js';
+import type { Platform } from './platform.js';
 import type { AttachmentStatus } from './state.js';
 
 const UNANSWERED_COUNT_MAX = 10_000;
@@ -44,7 +46,7 @@ interface UnansweredRequest {
  * Invariant: `outbox` has the unanswered requests that the current owner has not been sent, in order.
  */
 export class Link {
-  private readonly channel: BroadcastChannel;
+  private readonly channel: Channel;
   private readonly unanswered = new Map<number, UnansweredRequest>();
   private outbox: number[] = [];
   private nextRequestId = 1;
@@ -55,12 +57,13 @@ export class Link {
   private closeError: ErrorFields | undefined;
 
   constructor(
-    storeName: string,
+    private readonly platform: Platform,
+    private readonly storeName: string,
     private readonly clientId: string,
     private readonly version: string,
     private readonly listener: LinkListener,
   ) {
-    this.channel = new BroadcastChannel(getChannelName(storeName));
+    this.channel = this.createChannel();
     this.channel.onmessage = (event: MessageEvent<OwnerMessage | TabMessage | ClosedMessage>) =>
       this.receiveMessage(event.data);
     this.postMessage({ type: 'discover' });
@@ -84,7 +87,7 @@ export class Link {
 
   /** Resolves once the messages that were sent before this call have been delivered. */
   drainMessages(): Promise<void> {
-    const [id, sender] = [crypto.randomUUID(), new BroadcastChannel(this.channel.name)];
+    const [id, sender] = [this.platform.createId(), this.createChannel()];
     sender.postMessage({ type: 'barrier', id } satisfies TabMessage);
     sender.close();
     return new Promise((resolve) => this.barriers.set(id, resolve));
@@ -105,13 +108,17 @@ export class Link {
 
   /** It also works after `close`. */
   announceClosure(code: ClosedMessage['code']): void {
-    const sender = new BroadcastChannel(this.channel.name);
+    const sender = this.createChannel();
     sender.postMessage({ type: 'closed', code } satisfies ClosedMessage);
     sender.close();
   }
 
   close(): void {
     this.channel.close();
+  }
+
+  private createChannel(): Channel {
+    return this.platform.createChannel(getChannelName(this.storeName));
   }
 
   /** The current owner will not answer the requests that it has been sent. */

@@ -117,6 +117,13 @@ export interface SharedState {
   readonly rejections: readonly Rejection[];
 }
 
+/** A `BroadcastChannel`, or its equivalent within one runtime. */
+export interface Channel {
+  onmessage: ((event: MessageEvent) => void) | null;
+  postMessage(message: unknown): void;
+  close(): void;
+}
+
 export type TabMessage =
   | { readonly type: 'discover' }
   /** A tab sends it to itself. */

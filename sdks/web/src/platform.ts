@@ -1,10 +1,18 @@
 /** What a client needs from its runtime, and a browser's form of it. */
 
+import type { Catalog } from './definitions.js';
 import { removeStore } from './deletion.js';
 import { DurabilityMonitor } from './durability.js';
+import { computeVersion } from './encryption.js';
 import { type ErrorFields, MusterError } from './errors.js';
-import { getClientLockName, type WorkerOptions } from './messages.js';
+import {
+  type Channel,
+  type EncryptionKeys,
+  getClientLockName,
+  type WorkerOptions,
+} from './messages.js';
 import { competeForStore, loadModule, waitForAbort } from './ownership.js';
+import { checkStoreName } from './stores.js';
 
 export type DurabilitySource = Pick<DurabilityMonitor, keyof DurabilityMonitor>;
 
@@ -12,9 +20,16 @@ export type DurabilitySource = Pick<DurabilityMonitor, keyof DurabilityMonitor>;
 export interface Platform {
   /** Fails unless the runtime can keep the store `name` on disk. */
   checkEnvironment(name: string): void;
+  /** Returns an id that no other client or owner of the store has. */
+  createId: () => string;
+  createChannel: (name: string) => Channel;
+  /** Clients share a worker only if their versions are equal. */
+  computeVersion: (catalog: Catalog | undefined, keys: EncryptionKeys) => Promise<string>;
+  /** Returns a URL from which an image can load the concatenation of `chunks`. */
+  createUrl: (chunks: readonly Uint8Array[]) => string;
   /** Lets the store's owner find out when the client has ended. */
   registerClient(clientId: string, signal: AbortSignal): Promise<void>;
-  loadModule(): Promise<WebAssembly.Module>;
+  loadModule(): Promise<unknown>;
   /** Runs the store's worker whenever no other client does. */
   runWorker(
     name: string,
@@ -36,10 +51,7 @@ export interface Platform {
 
 export const BROWSER: Platform = {
   checkEnvironment(name) {
-    if (typeof name !== 'string' || name.length === 0 || encodeURIComponent(name).length > 200) {
-      const message = 'name must be a string of 1 to 200 URL-encoded characters';
-      throw new MusterError({ code: 'invalid_option', message });
-    }
+    checkStoreName(name);
     const runtime = globalThis.navigator as Partial<Navigator> | undefined;
     if (!runtime?.locks || !runtime.storage?.getDirectory) {
       throw new MusterError({
@@ -50,6 +62,10 @@ export const BROWSER: Platform = {
       });
     }
   },
+  createId: () => crypto.randomUUID(),
+  createChannel: (name) => new BroadcastChannel(name),
+  computeVersion,
+  createUrl: (chunks) => URL.createObjectURL(new Blob(chunks as Uint8Array<ArrayBuffer>[])),
   registerClient: (clientId, signal) =>
     new Promise((resolve, reject) => {
       const holdLock = () => (resolve(), waitForAbort(signal));

@@ -71,8 +71,12 @@ export function useRejections(): readonly Rejection[] {
   return useSyncExternalStore(client.subscribeToState, client.getRejections);
 }
 
-/** `url` is an object URL from the moment when the device has the file. */
+/** `url` is an object URL, or in React Native a data URL, from the moment when the device has the file. */
 export type LoadedAttachment = Omit<AttachmentStatus, 'hash'> & { readonly url?: string };
+
+function revokeUrl(url: string | undefined): void {
+  if (url?.startsWith('blob:')) URL.revokeObjectURL(url);
+}
 
 /** Downloads the file while the component is mounted. It is `undefined` at first, and without a hash. */
 export function useAttachment(hash: string | null | undefined): LoadedAttachment | undefined {
@@ -87,16 +91,15 @@ export function useAttachment(hash: string | null | undefined): LoadedAttachment
       value = { ...value, ...change };
       setLoaded({ client, hash, value });
     };
-    const showBlob = (blob: Blob) =>
-      mount.signal.aborted || update({ url: URL.createObjectURL(blob) });
+    const showUrl = (url: string) => (mount.signal.aborted ? revokeUrl(url) : update({ url }));
     const handleStatus = (status: AttachmentStatus) => {
       update(status);
       if (isReading || !isAvailable(status)) return;
       isReading = true;
       // The next status has the reason of a failure.
       client
-        .getAttachment(hash, { signal: mount.signal })
-        .then(showBlob, () => (isReading = false));
+        .createAttachmentUrl(hash, { signal: mount.signal })
+        .then(showUrl, () => (isReading = false));
     };
     const stop = client.subscribeToAttachment(hash, handleStatus, () =>
       update({ state: 'absent' }),
@@ -104,7 +107,7 @@ export function useAttachment(hash: string | null | undefined): LoadedAttachment
     return () => {
       stop();
       mount.abort();
-      if (value.url) URL.revokeObjectURL(value.url);
+      revokeUrl(value.url);
       setLoaded(undefined);
     };
   }, [client, hash]);

@@ -1,4 +1,4 @@
-/** The scenarios that every SDK must pass, in Chromium and in Node.js. */
+/** The scenarios that every SDK must pass, in Chromium, in Node.js and in React Native's package. */
 
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
@@ -61,7 +61,7 @@ async function runStep({ client }: { client: Client }, step: Step): Promise<unkn
         return hash === step.hash ? undefined : hash;
       }
       case 'get_attachment': {
-        const bytes = new Uint8Array(await (await client.getAttachment(step.hash)).arrayBuffer());
+        const bytes = await client.getAttachmentBytes(step.hash);
         return bytes.join() === createContent(step.size).join() ? undefined : 'the content differs';
       }
       case 'prefetch_attachment':
@@ -118,6 +118,14 @@ async function runScenario(cluster: Cluster, steps: Step[], runtime: Runtime): P
   }
 }
 
+/** The same scenario may have run in another SDK. */
+async function deleteRows(cluster: Cluster, ownerId: number): Promise<void> {
+  const keys = `${ownerId}00 AND ${ownerId}99`;
+  for (const table of ['items', 'readings', 'photos']) {
+    await cluster.runSql(`DELETE FROM ${table} WHERE owner_id = ${ownerId} OR id BETWEEN ${keys}`);
+  }
+}
+
 for (const { name, owner_id, steps } of scenarios) {
   test(name, async ({ cluster, tablet, pageUrl }) => {
     const token = cluster.createToken(String(owner_id), { owner_id });
@@ -133,13 +141,7 @@ for (const { name, owner_id, steps } of scenarios) {
   });
 
   test(`in Node.js, ${name}`, async ({ cluster }) => {
-    // The same rows may remain from the scenario in Chromium.
-    const keys = `${owner_id}00 AND ${owner_id}99`;
-    for (const table of ['items', 'readings', 'photos']) {
-      await cluster.runSql(
-        `DELETE FROM ${table} WHERE owner_id = ${owner_id} OR id BETWEEN ${keys}`,
-      );
-    }
+    await deleteRows(cluster, owner_id);
     const token = cluster.createToken(String(owner_id), { owner_id });
     const options = {
       directory: join(cluster.dataDirectory, `node-${owner_id}`),
@@ -152,6 +154,24 @@ for (const { name, owner_id, steps } of scenarios) {
       restartOffline: async () => {
         await client.close();
         client = await node.Client.open({ ...options, isOnline: false });
+      },
+    }).finally(() => client.close());
+  });
+
+  test(`in React Native, ${name}`, async ({ cluster, nativeRuntime }) => {
+    await deleteRows(cluster, owner_id);
+    const [{ Client }, runNativeStep] = [
+      nativeRuntime.getSdk(),
+      nativeRuntime.importFunction(runStep),
+    ];
+    const token = cluster.createToken(String(owner_id), { owner_id });
+    const options = { name: 'test', urls: cluster.urls, token };
+    let client = await Client.open(options);
+    await runScenario(cluster, steps, {
+      runStep: (step) => runNativeStep({ client }, step),
+      restartOffline: async () => {
+        await client.close();
+        client = await Client.open({ ...options, isOnline: false });
       },
     }).finally(() => client.close());
   });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use clap::builder::PossibleValuesParser;
 
-use crate::{known_issues, mobile, promises, reproducers, rust, upgrade, web};
+use crate::{known_issues, mobile, promises, reproducers, rust, swift, upgrade, web};
 
 /// Install what the tests need, then run every check.
 #[derive(clap::Args)]
@@ -54,7 +54,10 @@ const STAGES: [Stage; 3] = [
             Step { name: "promises", run: promises::run_quick_check },
             Step { name: "fleet", run: || rust::run_suite(rust::FLEET_SUITE) },
         ],
-        &[Step { name: "newest-postgres", run: rust::run_newest_postgres_tests }],
+        &[
+            Step { name: "newest-postgres", run: rust::run_newest_postgres_tests },
+            Step { name: "swift", run: swift::run_tests },
+        ],
     ],
     &[&[Step { name: "reproducers", run: reproducers::run_tests }]],
 ];
@@ -107,5 +110,6 @@ fn install_tools() -> anyhow::Result<()> {
     rust::install_newest_postgres()?;
     web::install_browsers()?;
     mobile::Kotlin::install()?;
+    swift::Swift::install()?;
     Ok(())
 }

@@ -10,7 +10,7 @@ use crate::application::ApplicationArguments;
 pub struct Arguments {
     #[command(flatten)]
     application: ApplicationArguments,
-    /// A file to write. Its extension gives the language: .rs, .ts or .kt. Repeat it for several.
+    /// A file to write. Its extension gives the language: .rs, .ts, .kt or .swift. Repeat it for several.
     #[arg(long = "output", value_name = "FILE", required = true)]
     output_paths: Vec<PathBuf>,
 }
@@ -21,8 +21,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let language = match path.extension().and_then(|extension| extension.to_str()) {
             Some("kt") => Language::Kotlin,
             Some("rs") => Language::Rust,
+            Some("swift") => Language::Swift,
             Some("ts") => Language::TypeScript,
-            _ => bail!("--output {} must end in .rs, .ts or .kt", path.display()),
+            _ => bail!("--output {} must end in .rs, .ts, .kt or .swift", path.display()),
         };
         let code = generate_code(&catalog, language)?;
         path.parent()

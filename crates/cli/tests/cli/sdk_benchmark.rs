@@ -19,7 +19,7 @@ fn compute_median(mut times: Vec<Duration>) -> Duration {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[ignore = "a benchmark: run `cargo xtask benchmark-kotlin`"]
+#[ignore = "a benchmark: run `cargo xtask benchmark-mobile`"]
 async fn measure_rust_sdk() {
     let cluster = start_cluster();
     cluster.run_sql(0, ROWS_SQL).unwrap();
@@ -57,11 +57,11 @@ async fn measure_rust_sdk() {
     let mut times = Vec::new();
     for count in 1..=500 {
         let start = Instant::now();
-        client.mutate("increment_counter", json!({"id": 1})).await.unwrap();
         let is_shown =
             |result: &QueryResult| result.format_row(&result.rows[199])["counter"] == count;
-        items.wait_until(is_shown).await.unwrap();
-        times.push(start.elapsed());
+        let show = async { items.wait_until(is_shown).await.map(|_| start.elapsed()) };
+        let write = client.mutate("increment_counter", json!({"id": 1}));
+        times.push(tokio::try_join!(show, write).unwrap().0);
     }
     println!("rust write to result: median {:.2?}", compute_median(times));
 

@@ -2,10 +2,12 @@ package muster.tests
 
 import kotlin.time.DurationUnit
 import kotlin.time.measureTime
+import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.cancelChildren
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.stateIn
+import kotlinx.coroutines.launch
 import muster.generated.Mutations
 import muster.generated.Queries
 import uniffi.muster_mobile.QueryStatus.Current
@@ -31,10 +33,11 @@ suspend fun runBenchmark(cluster: Cluster) = coroutineScope {
     val client = cluster.openClient(1, false, token)
     val items = client.subscribe(Queries.Items()).stateIn(this)
     val writeTimes = (1..500).map { count ->
+        val write = launch(start = CoroutineStart.LAZY) { client.mutate(Mutations.IncrementCounter(1)) }
         measureMs {
-            client.mutate(Mutations.IncrementCounter(1))
+            write.start()
             items.first { it.rows.last().counter.getOrNull() == count }
-        }
+        }.also { write.join() }
     }
     println("kotlin write to result: median %.2f ms".format(writeTimes.sorted()[250]))
     val reconnectTime = measureMs {

@@ -9,24 +9,13 @@ import { Worker } from 'node:worker_threads';
 import { type ErrorFields, MusterError } from '../errors.js';
 import type { WorkerOptions } from '../messages.js';
 import { waitForAbort } from '../ownership.js';
-import type { DurabilitySource, Platform } from '../platform.js';
+import { BROWSER, type DurabilitySource, type Platform } from '../platform.js';
+import { DIRECTORY_DURABILITY } from '../stores.js';
 import { STORE_FILE_NAMES } from '../worker/files.js';
 import { lockDirectory } from './lock.js';
 
 /** Node.js has no event for a change of the network. */
 const NETWORK_POLL_INTERVAL_MS = 2000;
-
-/** Nothing evicts a directory. */
-const DURABILITY: DurabilitySource = {
-  getDurability: () => ({ isDurable: true, lostWriteCount: 0 }),
-  checkPersistence: () => Promise.resolve(true),
-  loadMarker: () => undefined,
-  requestPersistence() {},
-  compareStore() {},
-  recordWrites() {},
-  acknowledgeLoss() {},
-  forgetDeletedStore() {},
-};
 
 export interface WorkerData {
   readonly directory: string;
@@ -46,6 +35,11 @@ export class NodePlatform implements Platform {
     }
     this.directory = resolve(directory);
   }
+
+  createId = BROWSER.createId;
+  createChannel = BROWSER.createChannel;
+  computeVersion = BROWSER.computeVersion;
+  createUrl = BROWSER.createUrl;
 
   checkEnvironment(): void {}
 
@@ -93,7 +87,7 @@ export class NodePlatform implements Platform {
   }
 
   createDurability(): DurabilitySource {
-    return DURABILITY;
+    return DIRECTORY_DURABILITY;
   }
 
   /** The device notices a suspension by its clocks, and `getResult` a late timer. */

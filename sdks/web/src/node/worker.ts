@@ -4,6 +4,8 @@ import * as fs from 'node:fs';
 import { dirname, join } from 'node:path';
 import { parentPort, workerData } from 'node:worker_threads';
 
+import { NO_RECOVERY } from '../stores.js';
+import { Driver } from '../worker/driver.js';
 import { type AccessHandle, STORE_FILE_NAMES } from '../worker/files.js';
 import { type Host, Hub } from '../worker/hub.js';
 import { createOpener } from '../worker/opening.js';
@@ -60,26 +62,19 @@ async function loadWebSocket(): Promise<typeof WebSocket> {
 }
 
 const Socket = await loadWebSocket();
-const host: Host = {
-  createSocket: (url) => new Socket(url),
-  watchClient() {},
-  close: () => process.exit(),
-  // A file system reuses freed space at once.
-  recovery: {
-    queries: [],
-    fileName: 'store',
-    isAllowed: () => false,
-    canRecover: () => false,
-    recordSavedWrite() {},
-    start() {},
-  },
-};
 const files = STORE_FILE_NAMES.map(openFile);
 [directory, dirname(directory)].forEach(syncDirectory);
 try {
   const openDevice = await createOpener(module, files, options);
   const { token, isOnline = true } = options.settings;
   const device = openDevice(token, isOnline);
+  const host: Host = {
+    recovery: NO_RECOVERY,
+    createChannel: (name) => new BroadcastChannel(name),
+    createDriver: (onInput) => new Driver(device, (url) => new Socket(url), onInput),
+    watchClient() {},
+    close: () => process.exit(),
+  };
   new Hub(device, new Receipts(files[0]!, device.getStoreId()), host, options);
 } catch (error) {
   if (error instanceof Error) throw error;

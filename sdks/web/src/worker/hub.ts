@@ -1,6 +1,7 @@
 import type { JsonObject } from '../definitions.js';
 import { createUnknownOutcome } from '../errors.js';
 import {
+  type Channel,
   type ClosedMessage,
   type Confirmations,
   getChannelName,
@@ -18,7 +19,7 @@ import {
   type WriteKey,
 } from '../messages.js';
 import type { AttachmentStatus, StoreStatus } from '../state.js';
-import { Driver } from './driver.js';
+import type { Driver } from './driver.js';
 import type { QuotaRecovery } from './quota.js';
 import type { Receipts } from './receipts.js';
 import type { WasmDevice } from '../../wasm/dist/muster_wasm.js';
@@ -37,11 +38,32 @@ export interface Host {
     QuotaRecovery,
     'queries' | 'fileName' | 'isAllowed' | 'canRecover' | 'recordSavedWrite' | 'start'
   >;
-  readonly createSocket: (url: string) => WebSocket;
+  readonly createChannel: (name: string) => Channel;
+  /** `onInput` must run after each input that the driver gives the device. */
+  readonly createDriver: (onInput: () => void) => Pick<Driver, 'performActions'>;
   watchClient(clientId: string, onEnd: () => void): void;
   /** Ends the worker. */
   close(): void;
 }
+
+/** React Native's device has these too. */
+export type HubDevice = Pick<
+  WasmDevice,
+  | 'handleRequest'
+  | 'addAttachment'
+  | 'takeOutputs'
+  | 'takeBytes'
+  | 'getStatus'
+  | 'getStoreId'
+  | 'getConfirmations'
+  | 'getDeadline'
+  | 'handleTimeout'
+  | 'freeDiskSpace'
+  | 'takeSpaceShortage'
+  | 'deferEviction'
+>;
+
+export type HubReceipts = Pick<Receipts, 'writeRecord' | 'findMutationId'>;
 
 type DeviceAttachment = Omit<AttachmentStatus, 'transferredSize'> & { transferred_size: number };
 
@@ -86,8 +108,8 @@ interface QueuedRequest extends Request {
  * is `lastMutationId + 1`.
  */
 export class Hub {
-  private readonly channel: BroadcastChannel;
-  private readonly driver: Driver;
+  private readonly channel: Channel;
+  private readonly driver: Pick<Driver, 'performActions'>;
   private readonly recovery: Host['recovery'];
   /** The queries of each live client, by their JSON. */
   private readonly subscriptions = new Map<string, Map<string, QueryTarget>>();
@@ -106,8 +128,8 @@ export class Hub {
   private isRecoveryDue = false;
 
   constructor(
-    private readonly device: WasmDevice,
-    private readonly receipts: Receipts,
+    private readonly device: HubDevice,
+    private readonly receipts: HubReceipts,
     private readonly host: Host,
     private readonly options: WorkerOptions,
   ) {
@@ -138,8 +160,8 @@ export class Hub {
       }
       setTimeout(() => this.removeClient(RECOVERY_CLIENT_ID), RECOVERY_CLIENT_LIFETIME_MS);
     }
-    this.driver = new Driver(device, host.createSocket, () => this.finishInput());
-    this.channel = new BroadcastChannel(getChannelName(options.name));
+    this.driver = host.createDriver(() => this.finishInput());
+    this.channel = host.createChannel(getChannelName(options.name));
     this.channel.onmessage = (event: MessageEvent<TabMessage>) => this.receiveMessage(event.data);
     this.finishInput();
     this.announceOwner();

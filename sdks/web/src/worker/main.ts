@@ -1,6 +1,7 @@
 /** The entry point of the worker that owns a store. Its tab holds the store's lock. */
 
 import { getClientLockName, type WorkerOptions, type WorkerReport } from '../messages.js';
+import { Driver } from './driver.js';
 import { acquireFiles, STORE_FILE_NAMES } from './files.js';
 import { type Host, Hub } from './hub.js';
 import { createOpener } from './opening.js';
@@ -31,13 +32,6 @@ async function openStore(name: string) {
   const { settings, isTakeover } = options;
   const recovery = new QuotaRecovery(files, options);
   const getFile = (own: string) => files[STORE_FILE_NAMES.indexOf(own)]!;
-  const host: Host = {
-    recovery,
-    createSocket: (url) => new WebSocket(url),
-    watchClient: (clientId, onEnd) =>
-      void navigator.locks.request(getClientLockName(clientId), onEnd),
-    close: () => close(),
-  };
   try {
     if (options.recovery) claimQuota(getFile, options.recovery);
     if (options.recovery?.step === 'evict') {
@@ -54,6 +48,14 @@ async function openStore(name: string) {
       return recovery.replaceWorker(hasFreedSpace ? 'retry' : 'last_retry');
     }
     const device = openDevice(isTakeover ? undefined : settings.token, settings.isOnline ?? true);
+    const host: Host = {
+      recovery,
+      createChannel: (channelName) => new BroadcastChannel(channelName),
+      createDriver: (onInput) => new Driver(device, (url) => new WebSocket(url), onInput),
+      watchClient: (clientId, onEnd) =>
+        void navigator.locks.request(getClientLockName(clientId), onEnd),
+      close: () => close(),
+    };
     new Hub(device, new Receipts(files[0]!, device.getStoreId()), host, options);
   } catch (error) {
     if (options.recovery?.step === 'evict') return recovery.replaceWorker('last_retry');

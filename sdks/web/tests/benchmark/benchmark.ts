@@ -1,4 +1,4 @@
-/** Times the web and Node.js SDKs, and the same work through `muster device` as the native reference. */
+/** Times the web, Node.js and React Native SDKs, and the same work through `muster device` as the native reference. */
 
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
@@ -75,9 +75,10 @@ async function createWebSubject(pageUrl: string, options: ClientOptions): Promis
         const times = [];
         for (const id of ids) {
           const [start, renderCount] = [performance.now(), window.renderedTitles.length];
-          await window.mutate('increment_counter', { id });
+          const write = window.mutate('increment_counter', { id });
           await window.waitForScreen(() => window.renderedTitles.length > renderCount);
           times.push(performance.now() - start);
+          await write;
         }
         return times;
       }, ids),
@@ -101,9 +102,16 @@ async function createWebSubject(pageUrl: string, options: ClientOptions): Promis
   };
 }
 
-function createNodeSubject({ urls, token }: ClientOptions): Subject {
+function createNodeSubject(options: ClientOptions): Subject {
   const directory = createTemporaryDirectory();
-  const encryptionKey = KEY ? Uint8Array.from(KEY) : undefined;
+  const openClient = (isOnline: boolean) => node.Client.open({ ...options, directory, isOnline });
+  return createClientSubject(openClient, () => removeDirectory(directory));
+}
+
+function createClientSubject(
+  openClient: (isOnline: boolean) => Promise<node.Client>,
+  removeStore = () => {},
+): Subject {
   let client: node.Client | undefined;
   const measure = async (action: () => Promise<unknown>) => {
     const start = performance.now();
@@ -111,7 +119,11 @@ function createNodeSubject({ urls, token }: ClientOptions): Subject {
   };
   const waitForResult = (name: string, isLast: (result: node.QueryResult<object>) => unknown) =>
     new Promise((resolve) => {
-      client!.subscribe({ kind: 'query', name }, {}, (result) => isLast(result) && resolve(result));
+      const stop = client!.subscribe(
+        { kind: 'query', name },
+        {},
+        (result) => isLast(result) && (stop(), resolve(result)),
+      );
     });
   const closeClient = async () => client?.close();
   return {
@@ -119,14 +131,22 @@ function createNodeSubject({ urls, token }: ClientOptions): Subject {
     async reopen(isOnline) {
       await closeClient();
       return measure(async () => {
-        client = await node.Client.open({ directory, urls, token, isOnline, encryptionKey });
-        client.subscribe({ kind: 'query', name: 'item_count' }, {}, () => {});
+        client = await openClient(isOnline);
+        for (const name of ['items', 'item_count'])
+          client.subscribe({ kind: 'query', name }, {}, () => {});
         await waitForResult('items', (result) => result.rows.length);
       });
     },
     async write(ids) {
       const [times, mutation] = [[] as number[], node.defineMutation('increment_counter')];
-      for (const id of ids) times.push(await measure(() => client!.mutate(mutation, { id })));
+      for (const id of ids) {
+        const { rows } = client!.getResult(node.defineQuery('items'), {});
+        const [time] = await Promise.all([
+          measure(() => waitForResult('items', (result) => result.rows !== rows)),
+          client!.mutate(mutation, { id }),
+        ]);
+        times.push(time);
+      }
       return times;
     },
     reconnect: () => measure(() => client!.setOnline(true).then(() => client!.waitForSync())),
@@ -137,7 +157,7 @@ function createNodeSubject({ urls, token }: ClientOptions): Subject {
           (own) => own.status === 'current' && own.rowCount === SET_ROW_COUNT,
         ),
       ),
-    close: () => closeClient().then(() => removeDirectory(directory)),
+    close: () => closeClient().then(removeStore),
   };
 }
 
@@ -183,7 +203,8 @@ function createNativeSubject({ urls, token }: ClientOptions): Subject {
       const times = [];
       for (const id of ids) {
         const request = { op: 'mutate', mutation: 'increment_counter', args: { id } };
-        times.push(await measure([request], (line) => line.mutation_id));
+        times.push(await measure([request], (line) => line.query === 'items'));
+        await measure([], (line) => line.mutation_id);
       }
       return times;
     },
@@ -224,7 +245,7 @@ function summarizeSamples(times: number[]) {
   return { 'p50 ms': getQuantile(0.5), 'p99 ms': getQuantile(0.99), samples: sorted.length };
 }
 
-test('benchmark', async ({ owner, cluster, pageUrl }) => {
+test('benchmark', async ({ owner, cluster, pageUrl, nativeRuntime }) => {
   await owner.insertReadings(SET_ROW_COUNT);
   await cluster.runSql(
     `INSERT INTO items (id, owner_id, title) SELECT -n, $1, md5(n::text) FROM generate_series(4, $2) AS n`,
@@ -234,14 +255,23 @@ test('benchmark', async ({ owner, cluster, pageUrl }) => {
   const itemIds = (await cluster.runSql('SELECT id FROM items')).map(({ id }) => Number(id));
   // The node builds the set during this round, which is not counted.
   await runRound(createNativeSubject(owner.options), itemIds, {});
-  const samples: Record<'web' | 'node' | 'native', Samples> = { web: {}, node: {}, native: {} };
+  const samples: Record<'web' | 'node' | 'reactNative' | 'native', Samples> = {
+    web: {},
+    node: {},
+    reactNative: {},
+    native: {},
+  };
   for (let round = 0; round < ROUND_COUNT; round++) {
     const options = { ...owner.options, name: `round-${round}` };
     await runRound(await createWebSubject(pageUrl, options), itemIds, samples.web);
-    await runRound(createNodeSubject(options), itemIds, samples.node);
+    const keyed = { ...options, encryptionKey: KEY ? Uint8Array.from(KEY) : undefined };
+    await runRound(createNodeSubject(keyed), itemIds, samples.node);
+    const openClient = (isOnline: boolean) =>
+      nativeRuntime.getSdk().Client.open({ ...keyed, isOnline });
+    await runRound(createClientSubject(openClient), itemIds, samples.reactNative);
     await runRound(createNativeSubject(options), itemIds, samples.native);
   }
-  const expectedSum = String((3 * ROUND_COUNT + 1) * WRITE_COUNT);
+  const expectedSum = String((4 * ROUND_COUNT + 1) * WRITE_COUNT);
   expect(await cluster.runSql('SELECT sum(counter) FROM items')).toEqual([{ sum: expectedSum }]);
   for (const [name, measurements] of Object.entries(samples)) {
     const rows = Object.entries(measurements).map(([key, times]) => [key, summarizeSamples(times)]);

@@ -7,11 +7,20 @@ import { build, preview } from 'vite';
 
 import type { ClientOptions } from '@muster/web';
 import { Cluster, createTemporaryDirectory, removeDirectory } from './cluster.ts';
+import { NativeRuntime } from './react-native.ts';
 import { type Tablet, test as base } from './tablet.ts';
 
 const TESTS_DIRECTORY = join(import.meta.dirname, '..');
 
-export const test = base.extend<object, { pageUrl: string; cluster: Cluster }>({
+export const test = base.extend<
+  { nativeRuntime: NativeRuntime },
+  { pageUrl: string; cluster: Cluster }
+>({
+  nativeRuntime: async ({}, provide) => {
+    const runtime = await NativeRuntime.start();
+    await provide(runtime);
+    await runtime.stop();
+  },
   pageUrl: [
     async ({}, provide) => {
       const outDir = createTemporaryDirectory();

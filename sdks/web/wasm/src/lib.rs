@@ -2,18 +2,15 @@
 
 #![cfg(target_arch = "wasm32")]
 
-mod arguments;
 mod file;
 mod file_system;
-mod results;
 
 use std::time::Duration;
 
 use muster_device::encryption::EncryptionKey;
-use muster_device::json::{JsonAdapter, format_status};
+use muster_device::json::javascript::{JavaScriptAdapter, format_device_status};
 use muster_device::{
-    Action, AttachmentCommand, Config, Device, DownloadProgress, Error, Event, Output, Request,
-    Response, StorageLimits, Time,
+    Action, AttachmentCommand, Config, Device, Error, Request, StorageLimits, Time,
 };
 use muster_plan::Catalog;
 use serde::Deserialize;
@@ -21,7 +18,6 @@ use serde_json::{Value as Json, json};
 use wasm_bindgen::prelude::*;
 
 use crate::file_system::FileSystem;
-use crate::results::{ResultFormatter, format_rows};
 
 /// Chromium grants a file at least 1 MB and then powers of two, so this holds about as much as the
 /// default does on a disk. With SQLite's overhead, the file must stay below 8 MB.
@@ -65,11 +61,8 @@ struct Options {
 pub struct WasmDevice {
     device: Device,
     file_system: FileSystem,
-    adapter: JsonAdapter,
-    formatter: ResultFormatter,
+    adapter: JavaScriptAdapter,
     refusals: Vec<Json>,
-    /// Those of the last response to `read_attachment`.
-    read_bytes: Option<Vec<u8>>,
 }
 
 #[wasm_bindgen]
@@ -86,13 +79,13 @@ impl WasmDevice {
             let error = json!({"code": error.get_code(), "message": error.to_string()});
             js_sys::JSON::parse(&error.to_string()).unwrap_or_else(|exception| exception)
         })?;
-        let (adapter, formatter, refusals) = Default::default();
-        Ok(Self { device, file_system, adapter, formatter, refusals, read_bytes: None })
+        let (adapter, refusals) = Default::default();
+        Ok(Self { device, file_system, adapter, refusals })
     }
 
     #[wasm_bindgen(js_name = handleRequest)]
     pub fn handle_request(&mut self, request: &str) {
-        match self.adapter.parse_request(request.as_bytes()) {
+        match self.adapter.json.parse_request(request.as_bytes()) {
             Ok(request) => self.device.handle_request(request, get_time()),
             Err(refusal) => self.refusals.push(refusal),
         }
@@ -102,7 +95,7 @@ impl WasmDevice {
     #[wasm_bindgen(js_name = addAttachment)]
     pub fn add_attachment(&mut self, draft_id: f64, offset: u32, bytes: Vec<u8>, is_last: bool) {
         let (draft_id, offset, bytes) = (draft_id as u64, offset.into(), bytes.into());
-        self.adapter.expect_response(Json::Null);
+        self.adapter.json.expect_response(Json::Null);
         let command = AttachmentCommand::Add { draft_id, offset, bytes, is_last };
         self.device.handle_request(Request::Attachment(command), get_time());
     }
@@ -110,7 +103,7 @@ impl WasmDevice {
     /// The bytes that belong to the last response of `takeOutputs`.
     #[wasm_bindgen(js_name = takeBytes)]
     pub fn take_bytes(&mut self) -> Option<Vec<u8>> {
-        self.read_bytes.take()
+        self.adapter.read_bytes.take().map(Vec::from)
     }
 
     #[wasm_bindgen(js_name = handleConnected)]
@@ -150,41 +143,12 @@ impl WasmDevice {
         }
     }
 
-    /// The adapter's lines, except that each result is a line of its own, in a form of `results.rs`.
     #[wasm_bindgen(js_name = takeOutputs)]
     pub fn take_outputs(&mut self) -> Vec<String> {
         self.file_system.write_buffers();
         let mut lines = Vec::from_iter(self.refusals.drain(..).map(|line| line.to_string()));
         while let Some(output) = self.device.poll_output() {
-            match &output {
-                Output::Event(Event::Notification(changes)) => {
-                    for change in changes.iter().filter_map(|own| self.formatter.format_change(own))
-                    {
-                        let mut line = json!({"event": "notification"});
-                        line["change"] = change;
-                        lines.push(line.to_string());
-                    }
-                }
-                Output::Response(Ok(Response::Subscribed { result, .. })) => {
-                    let result = self.formatter.format_result(result);
-                    lines.push(self.format_response(Some(result)));
-                }
-                Output::Response(Ok(Response::Rows(page))) => {
-                    lines.push(self.format_response(format_rows(&page.result, &page.rows)));
-                }
-                Output::Response(Ok(Response::Bytes(bytes))) => {
-                    self.read_bytes = Some(bytes.to_vec());
-                    lines.push(self.format_response(Some(Json::Null)));
-                }
-                // Rejections and pending writes have arguments.
-                _ => {
-                    lines.extend(self.adapter.format_output(&output).into_iter().map(|mut line| {
-                        arguments::quote_bigints(&mut line, self.device.get_catalog());
-                        results::protect_numbers(&mut line, false);
-                        line.to_string()
-                    }))
-                }
-            }
+            self.adapter.append_lines(&output, self.device.get_catalog(), &mut lines);
         }
         lines
     }
@@ -192,13 +156,7 @@ impl WasmDevice {
     /// JSON, or `undefined` if the store cannot be read.
     #[wasm_bindgen(js_name = getStatus)]
     pub fn get_status(&self) -> Option<String> {
-        let mut status = format_status(&self.device.get_status().ok()?);
-        let downloads = self.device.list_downloads().map(|(query, progress)| {
-            let DownloadProgress { stored_row_count, row_count } = progress;
-            json!({"query": query, "storedRowCount": stored_row_count, "rowCount": row_count})
-        });
-        status["downloads"] = downloads.collect();
-        Some(status.to_string())
+        format_device_status(&self.device).map(|status| status.to_string())
     }
 
     #[wasm_bindgen(js_name = getStoreId)]
@@ -227,18 +185,6 @@ impl WasmDevice {
     #[wasm_bindgen(js_name = deferEviction)]
     pub fn defer_eviction(&mut self, is_deferred: bool) {
         self.device.defer_eviction(is_deferred);
-    }
-
-    /// `result` is `None` if its rows are too large.
-    fn format_response(&mut self, result: Option<Json>) -> String {
-        let response = result.as_ref().map(|_| Response::Done).ok_or_else(|| {
-            Error::LimitExceeded("the rows have more than 256 MB as JSON; use a lower limit".into())
-        });
-        let mut line = self.adapter.format_output(&Output::Response(response)).remove(0);
-        if let Some(result) = result {
-            line["result"] = result;
-        }
-        line.to_string()
     }
 }
 

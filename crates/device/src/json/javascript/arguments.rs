@@ -1,4 +1,4 @@
-//! The arguments of pending and rejected writes, in the forms that `src/state.ts` declares.
+//! The arguments of pending and rejected writes, in the forms that `sdks/web/src/state.ts` declares.
 
 use muster_plan::{Catalog, TRANSACTION_NAME, Type};
 use serde_json::Value as Json;

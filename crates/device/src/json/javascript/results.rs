@@ -1,11 +1,12 @@
-//! Results as JSON that `JSON.parse` reads without loss. `src/messages.ts` declares these forms.
+//! Results as JSON that `JSON.parse` reads without loss. `sdks/web/src/messages.ts` declares these forms.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use muster_device::{Diff, QueryId, QueryResult, QueryStatus, ResultChange, Row};
 use muster_plan::{Name, Type, Value};
 use serde_json::{Value as Json, json};
+
+use crate::{Diff, QueryId, QueryResult, QueryStatus, ResultChange, Row};
 
 /// A JavaScript string has at most 512 MB, and the rows of one change travel in one.
 const CHANGE_SIZE_MAX: usize = 256 << 20;

@@ -1,0 +1,124 @@
+import Foundation
+import MusterCore
+
+public typealias BlockedWrite = MusterCore.BlockedWrite
+public typealias ConnectionStatus = MusterCore.ConnectionStatus
+public typealias Download = MusterCore.Download
+public typealias PendingWrite = MusterCore.PendingWrite
+public typealias QueryStatus = MusterCore.QueryStatus
+public typealias Rejection = MusterCore.Rejection
+public typealias SyncStatus = MusterCore.SyncStatus
+
+/// One open store. After ``close()``, calls and streams fail with the code `closed`.
+public final class Client: Sendable {
+    let core: CoreClient
+    private let publisher: ResultPublisher
+
+    /// Does not wait for the network. `catalog` comes from `muster generate`. `encryptionKey` is 32 random bytes, and
+    /// replaces `previousEncryptionKey` if the store has that.
+    public init(
+        storeURL: URL, urls: [String], token: String?, catalog: String? = nil, isOnline: Bool = true,
+        attachmentCacheSize: UInt64? = nil, encryptionKey: Data? = nil, previousEncryptionKey: Data? = nil
+    ) async throws {
+        observeSystemEvents()
+        core = try await callCore {
+            try await openClient(
+                storePath: storeURL.path, urls: urls, token: token, catalogJson: catalog, isOnline: isOnline,
+                attachmentCacheSize: attachmentCacheSize, encryptionKey: encryptionKey, previousEncryptionKey: previousEncryptionKey)
+        }
+        publisher = ResultPublisher(core: core)
+    }
+
+    /// Deletes a store that is not open. Unless `discardWrites` is true, it fails with `store_has_writes` if the store
+    /// has an undecided write or an unacknowledged rejection.
+    public static func deleteStore(at storeURL: URL, discardWrites: Bool = false, encryptionKey: Data? = nil) async throws {
+        try await callCore { try MusterCore.deleteStore(storePath: storeURL.path, discardsWrites: discardWrites, encryptionKey: encryptionKey) }
+    }
+
+    /// Calls `listener` with the stored result and each later one, until the task is cancelled. The listeners of
+    /// results that change together run in one job of the main actor, so a screen shows no mixed state.
+    @MainActor public func observe<Definition: Query>(
+        _ query: Definition, _ listener: @escaping @MainActor (QueryResult<Definition.Row>) -> Void
+    ) async throws {
+        let subscription = try await waitForCore { try await self.core.subscribe(name: query.call.name, arguments: query.call.arguments) }
+        var result = QueryResult<Definition.Row>()
+        try await publisher.listen(to: subscription) { change in
+            result.apply(change)
+            listener(result)
+        }
+    }
+
+    /// The results of ``observe(_:_:)``, of which a slow consumer gets the newest. Two streams do not change together.
+    public func subscribe<Definition: Query>(_ query: Definition) -> AsyncThrowingStream<QueryResult<Definition.Row>, Error> {
+        createStream { results in try await self.observe(query) { results.yield($0) } }
+    }
+
+    /// Returns the write's id once it is durable on the device. Cancellation does not stop it.
+    @discardableResult public func mutate(_ mutation: some Mutation) async throws -> UInt64 {
+        try await callCore { try await core.mutate(name: mutation.call.name, arguments: mutation.call.arguments) }
+    }
+
+    public func getPage<Definition: Query>(_ query: Definition, offset: UInt64, limit: UInt64) async throws -> QueryResult<Definition.Row> {
+        QueryResult(try await callCore { try await core.getPage(name: query.call.name, arguments: query.call.arguments, offset: offset, limit: limit) })
+    }
+
+    public var status: AsyncThrowingStream<SyncStatus, Error> { watchValue(isPolled: true) { _ in try await self.core.getStatus() } }
+
+    /// The rejections that are not acknowledged, oldest first.
+    public var rejections: AsyncThrowingStream<[Rejection], Error> { watchValue { _ in try await self.core.getRejections() } }
+
+    /// The writes that have no verdict, oldest first. `blockedWrite` of the ``status`` says why the first one waits.
+    public var pendingWrites: AsyncThrowingStream<[PendingWrite], Error> { watchValue { _ in try await self.core.getPendingWrites() } }
+
+    /// The unfinished downloads of large sets, and the one that progressed last.
+    public var downloads: AsyncThrowingStream<[Download], Error> { watchValue { $0.downloads } }
+
+    /// Returns once no write, upload or download is left and each observed query is current. It waits for a network
+    /// until it is cancelled, and fails with `cannot_sync` if only the application can make the device connect.
+    public func waitForSync() async throws {
+        try await waitForCore { try await self.core.waitForSync() }
+    }
+
+    public func acknowledgeRejection(_ mutationId: UInt64) async throws {
+        try await callCore { try await core.acknowledgeRejection(mutationId: mutationId) }
+    }
+
+    /// Asks the server to reject a pending write. It is still applied if an earlier push has reached the database.
+    public func discardWrite(_ mutationId: UInt64) async throws {
+        try await callCore { try await core.discardWrite(mutationId: mutationId) }
+    }
+
+    public func setOnline(_ isOnline: Bool) async throws {
+        try await callCore { try await core.setOnline(isOnline: isOnline) }
+    }
+
+    public func setToken(_ token: String) async throws {
+        try await callCore { try await core.setToken(token: token) }
+    }
+
+    /// Deletes the token and every row. Undecided writes and unacknowledged rejections wait for the next ``setToken(_:)``.
+    public func signOut() async throws {
+        try await callCore { try await core.signOut() }
+    }
+
+    /// Returns when the store can be opened again.
+    public func close() async {
+        await core.closeStore()
+    }
+
+    /// Reads the value after each event, or with `isPolled` each second too, and yields it if it has changed.
+    func watchValue<Value: Equatable & Sendable>(
+        isPolled: Bool = false, _ read: @escaping @Sendable (Activity) async throws -> Value
+    ) -> AsyncThrowingStream<Value, Error> {
+        createStream { values in
+            var (eventCount, previous): (UInt64?, Value?)
+            while !Task.isCancelled {
+                let activity = try await callCore { [eventCount] in try await self.core.pollActivity(eventCount: eventCount) }
+                if activity.eventCount == eventCount && !isPolled { continue }
+                let value = try await callCore { try await read(activity) }
+                if value != previous { values.yield(value) }
+                (eventCount, previous) = (activity.eventCount, value)
+            }
+        }
+    }
+}
