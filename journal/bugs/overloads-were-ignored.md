@@ -22,8 +22,20 @@ whose argument had lost its domain.
 4. A plan without stored SQL fails if it has an operation of that name on related types. That is too strict on purpose, except for
    two integers, where PostgreSQL has an exact match and where most claims are compared.
 
+## A fetch used an overload that its query does not
+
+A fetch with a delegated call runs under the application's `search_path`, and gives each literal and parameter its base type. `code = 'a'`
+on a domain resolves to the built-in operator, but the fetch's `t.code = CAST('a' AS text)` matched an application's `=(code, text)`
+exactly. Four of the 13 lists of `unused_overloads_do_not_change_fetches` were `current` and lacked their row.
+
+Every statement that runs under that path now names the schema of each built-in operator and function (`SqlNames::qualifies_built_ins`):
+fetches, scans of large sets, delegated operations, `muster verify` and the access check of attachments. `IS DISTINCT FROM` and `nullif`
+have no qualified form. Their operands are `coalesce(CAST(NULL AS type), operand)`, which has the base type. A cast would do that too,
+but would fail on a column that has been widened since the deployment.
+
 ## Limits
 
+- An overload that a superuser creates in `pg_catalog` itself is still a candidate in a fetch.
 - A cast from `integer` to `text` with another meaning breaks Muster's own SQL. The first migration then fails with an error.
 - An implicit cast without a function is not an overload here. It can only select another built-in function.
 

@@ -107,6 +107,25 @@ def overloads_after_deployment(cluster, has_trigger):
     require_settled(open_device(cluster, queries))
 
 
+def unused_overloads_do_not_change_fetches(cluster, has_trigger):
+    """PostgreSQL resolves no literal or parameter of these queries to an overload, but a fetch gives each one its base type."""
+    operators_sql = "".join(f"""
+CREATE FUNCTION match_all_{index}({left}, {right}) RETURNS boolean IMMUTABLE RETURN true;
+CREATE OPERATOR {name} (LEFTARG = {left}, RIGHTARG = {right}, FUNCTION = match_all_{index});""" for index, (name, left, right) in enumerate([
+        ("=", "code", "text"), ("<", "code", "text"), ("=", "varchar", "text"), ("=", "quantity", "bigint")]))
+    conditions = ["code = 'a'", "code < 'b'", "code IN ('a', 'x')", "code IS DISTINCT FROM 'a'", "nullif(code, 'a') IS NULL", "label = 'Nut'"]
+    queries = {f"filtered_{index}": f"SELECT id, describe(name) AS value {OWN_PARTS} AND {sql} ORDER BY id LIMIT 1"
+               for index, sql in enumerate(conditions + [f"NOT ({sql})" for sql in conditions])}
+    queries["boxes"] = """SELECT boxes.id, describe(parts.name) AS value FROM parts JOIN boxes ON boxes.part_id = parts.id
+                          WHERE parts.owner_id = :auth_owner_id ORDER BY boxes.id"""
+    cluster.start(SCHEMA + """
+CREATE DOMAIN quantity AS int;
+CREATE TABLE boxes (id int PRIMARY KEY, part_id quantity NOT NULL REFERENCES parts);
+INSERT INTO parts (id, owner_id) VALUES (3, 2);
+INSERT INTO boxes VALUES (1, 1), (2, 2), (3, 3);""" + operators_sql * has_trigger, queries, {})
+    require_settled(open_device(cluster, queries))
+
+
 def released_plans_fail(cluster, has_trigger):
     # 0.3.0 delegates these two.
     affected_queries = {name: sql for name, sql in AFFECTED_QUERIES.items() if "grade" not in sql and "lower(label)" not in sql}
@@ -131,4 +150,4 @@ def pending_write_does_not_ignore_overloads(cluster, has_trigger):
 
 
 run_cases(overloads_before_deployment, undelegated_overloads_are_reexecuted, overloads_after_deployment, released_plans_fail,
-          pending_write_does_not_ignore_overloads)
+          unused_overloads_do_not_change_fetches, pending_write_does_not_ignore_overloads)

@@ -97,6 +97,10 @@ impl Expr {
 struct OperandNames<'a>(&'a [Type]);
 
 impl SqlNames for OperandNames<'_> {
+    fn qualifies_built_ins(&self) -> bool {
+        true
+    }
+
     fn get_column_sql(&self, _column: ColumnRef) -> String {
         unreachable!("an operation reads only its operands")
     }
@@ -155,13 +159,12 @@ impl Operation {
                 format!("dense_rank() OVER (ORDER BY u.a0 COLLATE {})", collation.to_sql())
             }
         };
-        let arrays: Vec<_> = (1..=types.len()).map(|number| format!("${number}::text[]")).collect();
         let names: String = (0..types.len()).map(|index| format!("a{index}, ")).collect();
         format!(
             "SELECT u.number, CAST({result} AS {}) \
-             FROM unnest({}) WITH ORDINALITY AS u ({names}number)",
+             FROM {} WITH ORDINALITY AS u ({names}number)",
             self.get_result_type().to_sql(),
-            arrays.join(", "),
+            crate::format_unnested_arrays(types.len()),
         )
     }
 

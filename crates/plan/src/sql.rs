@@ -10,6 +10,38 @@ pub trait SqlNames {
     fn get_column_sql(&self, column: ColumnRef) -> String;
     fn get_parameter_sql(&self, index: usize) -> String;
     fn get_exists_sql(&self, source: usize) -> String;
+
+    /// Whether built-in operators and functions get their schema. SQL that runs under the
+    /// application's `search_path` needs that: its operands can have other types than those of the
+    /// query's own SQL, so PostgreSQL could prefer an overload.
+    fn qualifies_built_ins(&self) -> bool {
+        false
+    }
+
+    /// The SQL of the built-in `operator`.
+    fn format_operator(&self, operator: &str) -> String {
+        match operator {
+            _ if !self.qualifies_built_ins() => operator.to_owned(),
+            "LIKE" => self.format_operator("~~"),
+            "ILIKE" => self.format_operator("~~*"),
+            _ => format!("OPERATOR(pg_catalog.{operator})"),
+        }
+    }
+}
+
+/// An operand of `IS DISTINCT FROM` or `nullif`, whose operator cannot be qualified. The result is
+/// no domain and no `varchar`. Unlike a cast, it keeps the width of a widened integer column.
+fn format_base_operand(sql: String, value_type: &Type, names: &impl SqlNames) -> String {
+    match names.qualifies_built_ins() {
+        true => format!("coalesce(CAST(NULL AS {}), {sql})", value_type.strip_modifier().to_sql()),
+        false => sql,
+    }
+}
+
+/// A `FROM` item with a column for each of the text arrays `$1` to `$array_count`.
+pub fn format_unnested_arrays(array_count: usize) -> String {
+    let calls = (1..=array_count).map(|number| format!("pg_catalog.unnest(${number}::text[])"));
+    format!("ROWS FROM ({})", Vec::from_iter(calls).join(", "))
 }
 
 impl Expr {
@@ -36,12 +68,18 @@ impl Expr {
             Expr::IsNull(operand) => format!("({} IS NULL)", operand.to_sql(names)),
             Expr::Compare { comparison, left, right } => {
                 let (left, right) = print_operands(comparison, left, right, names);
-                format!("({left} {} {right})", comparison.operator.to_sql())
+                if comparison.operator == CompareOperator::IsDistinctFrom {
+                    let [left, right] = [left, right]
+                        .map(|sql| format_base_operand(sql, &comparison.operand_type, names));
+                    return format!("({left} IS DISTINCT FROM {right})");
+                }
+                format!("({left} {} {right})", names.format_operator(comparison.operator.to_sql()))
             }
             Expr::CompareArray { comparison, is_all, left, array } => {
                 let (left, array) = print_operands(comparison, left, array, names);
                 let quantifier = if *is_all { "ALL" } else { "ANY" };
-                format!("({left} {} {quantifier} ({array}))", comparison.operator.to_sql())
+                let operator = names.format_operator(comparison.operator.to_sql());
+                format!("({left} {operator} {quantifier} ({array}))")
             }
             Expr::Cast { operand, to, .. } => {
                 format!("CAST({} AS {})", operand.to_sql(names), to.to_sql())
@@ -56,7 +94,7 @@ impl Expr {
             }
             Expr::Sql(call) => call.to_sql(names),
             Expr::Call { function, arguments, result_type, collation } => {
-                print_call(*function, print_all(arguments), result_type, collation)
+                print_call(*function, print_all(arguments), result_type, collation, names)
             }
         }
     }
@@ -117,6 +155,7 @@ fn print_call(
     mut arguments: Vec<String>,
     result_type: &Type,
     collation: &Collation,
+    names: &impl SqlNames,
 ) -> String {
     use Function::*;
     let has_collation =
@@ -127,8 +166,16 @@ fn print_call(
     if has_collation {
         arguments.iter_mut().for_each(|argument| *argument = add_collation(argument, collation));
     }
-    let print_operator = |operator: &str| format!("({})", arguments.join(&format!(" {operator} ")));
-    let print_function = |name: &str| format!("{name}({})", arguments.join(", "));
+    if function == NullIf {
+        let format_operand = |sql| format_base_operand(sql, result_type, names);
+        arguments = arguments.into_iter().map(format_operand).collect();
+    }
+    let print_operator = |operator: &str| {
+        format!("({})", arguments.join(&format!(" {} ", names.format_operator(operator))))
+    };
+    let print_keyword = |name: &str| format!("{name}({})", arguments.join(", "));
+    let schema = if names.qualifies_built_ins() { "pg_catalog." } else { "" };
+    let print_function = |name: &str| format!("{schema}{}", print_keyword(name));
     let sql = match function {
         Add => print_operator("+"),
         Subtract => print_operator("-"),
@@ -144,7 +191,7 @@ fn print_call(
         JsonGet => print_operator("->"),
         JsonGetText => print_operator("->>"),
         JsonHasKey => print_operator("?"),
-        Negate => format!("(- {})", arguments.concat()),
+        Negate => format!("({} {})", names.format_operator("-"), arguments.concat()),
         MakeArray => format!("CAST(ARRAY[{}] AS {})", arguments.join(", "), result_type.to_sql()),
         Abs => print_function("abs"),
         Round => print_function("round"),
@@ -164,10 +211,10 @@ fn print_call(
         Position => print_function("strpos"),
         StartsWith => print_function("starts_with"),
         Replace => print_function("replace"),
-        Coalesce => print_function("coalesce"),
-        NullIf => print_function("nullif"),
-        Greatest => print_function("greatest"),
-        Least => print_function("least"),
+        Coalesce => print_keyword("coalesce"),
+        NullIf => print_keyword("nullif"),
+        Greatest => print_keyword("greatest"),
+        Least => print_keyword("least"),
         Cardinality => print_function("cardinality"),
         ArrayLength => print_function("array_length"),
         ArrayAppend => print_function("array_append"),

@@ -16,9 +16,15 @@ use crate::sql::join;
 struct PlanSql<'a> {
     plan: &'a QueryPlan,
     parameters: &'a [Value],
+    /// The SQL is shown to an operator, and does not run.
+    is_displayed: bool,
 }
 
 impl SqlNames for PlanSql<'_> {
+    fn qualifies_built_ins(&self) -> bool {
+        !self.is_displayed
+    }
+
     fn get_column_sql(&self, ColumnRef { source, column }: ColumnRef) -> String {
         let name = &self.plan.sources[source].table.columns[column].name;
         format!("{}.{}", self.get_alias(source), quote_identifier(name))
@@ -55,7 +61,8 @@ impl PlanSql<'_> {
             link.columns.iter().map(|&(parent_column, column)| {
                 let parent = ColumnRef { source: link.parent, column: parent_column };
                 let own = ColumnRef { source, column };
-                format!("{} = {}", self.get_column_sql(own), self.get_column_sql(parent))
+                let operator = self.format_operator("=");
+                format!("{} {operator} {}", self.get_column_sql(own), self.get_column_sql(parent))
             })
         });
         equalities.chain(own.filter.iter().chain(&own.residual).map(|e| e.to_sql(self))).collect()
@@ -107,7 +114,7 @@ pub async fn run_query_plan(
     mut handle_row: impl FnMut(&[u8]),
 ) -> Result<(), Error> {
     client.batch_execute(APPLICATION_PATH_SQL).await?;
-    let names = PlanSql { plan, parameters };
+    let names = PlanSql { plan, parameters, is_displayed: false };
     let fields = join(&plan.fields, |field| {
         format!(
             "CAST({} AS {})",
@@ -149,18 +156,20 @@ pub(crate) fn create_search_sql(
     fields: &[usize],
     text: &str,
 ) -> String {
-    let names = PlanSql { plan, parameters };
+    let names = PlanSql { plan, parameters, is_displayed: false };
     let outputs =
         join(fields, |index| format!("{} AS f{index}", plan.fields[*index].expr.to_sql(&names)));
     let (from, condition) = (names.get_from_sql(false), names.get_condition_sql(0));
     let window = plan
         .get_window_size()
         .map(|size| format!("ORDER BY {} LIMIT {size}", names.get_order_sql()));
+    let literal = muster_plan::quote_literal(text);
+    let equalities =
+        fields.iter().map(|index| format!("f{index} OPERATOR(pg_catalog.=) {literal}"));
     format!(
-        "SELECT FROM (SELECT {outputs} FROM {from} WHERE {condition} {}) AS entries WHERE {} IN ({}) LIMIT 1",
+        "SELECT FROM (SELECT {outputs} FROM {from} WHERE {condition} {}) AS entries WHERE {} LIMIT 1",
         window.unwrap_or_default(),
-        muster_plan::quote_literal(text),
-        join(fields, |index| format!("f{index}")),
+        Vec::from_iter(equalities).join(" OR "),
     )
 }
 
@@ -184,18 +193,22 @@ pub async fn explain_row(
     key: &[Value],
 ) -> Result<RowExplanation, Error> {
     client.batch_execute(APPLICATION_PATH_SQL).await?;
-    let names = PlanSql { plan, parameters };
+    let names = PlanSql { plan, parameters, is_displayed: false };
     let table = &plan.sources[0].table;
     let equalities = table.key.iter().zip(key).map(|(&column, value)| {
         let literal = Expr::Literal(value.clone(), table.columns[column].value_type.clone());
         let column = names.get_column_sql(ColumnRef { source: 0, column });
-        format!("{column} = {}", literal.to_sql(&names))
+        format!("{column} OPERATOR(pg_catalog.=) {}", literal.to_sql(&names))
     });
     let has_key = equalities.collect::<Vec<_>>().join(" AND ");
-    let mut conditions = names.list_conjuncts(0);
-    let inner_joins = names.list_joins().filter(|(_, kind)| *kind == LinkKind::InnerJoin);
-    conditions.extend(inner_joins.map(|(source, _)| names.get_exists_sql(source)));
-    let tests = join(&conditions, |condition| format!("({condition}) IS TRUE"));
+    let list_conditions = |names: &PlanSql| {
+        let mut conditions = names.list_conjuncts(0);
+        let inner_joins = names.list_joins().filter(|(_, kind)| *kind == LinkKind::InnerJoin);
+        conditions.extend(inner_joins.map(|(source, _)| names.get_exists_sql(source)));
+        conditions
+    };
+    let conditions = list_conditions(&PlanSql { is_displayed: true, ..names });
+    let tests = join(list_conditions(&names), |condition| format!("({condition}) IS TRUE"));
     let sql = format!("SELECT {tests} FROM {} WHERE {has_key}", names.get_from_sql(true));
     let Some(row) = client.query_opt(&sql, &[]).await? else { return Ok(RowExplanation::Missing) };
     let failed = conditions.into_iter().enumerate().filter(|(index, _)| !row.get::<_, bool>(index));

@@ -186,6 +186,10 @@ pub(crate) fn parse_snapshot(text: &str) -> Result<Snapshot, Error> {
 struct Names<'a>(&'a Table);
 
 impl SqlNames for Names<'_> {
+    fn qualifies_built_ins(&self) -> bool {
+        true
+    }
+
     fn get_column_sql(&self, column: ColumnRef) -> String {
         format!("t.{}", quote_identifier(&self.0.columns[column.column].name))
     }
@@ -229,7 +233,7 @@ fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>
         };
         let values = slices().map(|slice| &slice.lookup_values[index]).collect();
         add_input(format!("k{index}"), &value_type, values);
-        conditions.push(format!("{} = s.k{index}", get_column_sql(column)));
+        conditions.push(format!("{} OPERATOR(pg_catalog.=) s.k{index}", get_column_sql(column)));
     }
 
     let columns = join(0..table.columns.len(), get_column_sql);
@@ -256,11 +260,11 @@ fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>
         "SELECT 0::bigint, pg_current_snapshot()::text, \
                 muster.get_table_facts({schema}, {name}, (${version}::text[])[1]), {nulls} \
          UNION ALL SELECT s.number, NULL, NULL, r.* \
-         FROM (SELECT {inputs} FROM unnest({array_parameters}) \
+         FROM (SELECT {inputs} FROM {array_parameters} \
                WITH ORDINALITY AS u ({array_names}, number) OFFSET 0) AS s, \
               LATERAL ({lookup} OFFSET 0) AS r",
         inputs = inputs.join(", "),
-        array_parameters = join(1..=arrays.len(), |number| format!("${number}::text[]")),
+        array_parameters = muster_plan::format_unnested_arrays(arrays.len()),
         array_names = join(0..arrays.len(), |index| format!("a{index}")),
         schema = quote_literal(&table.name.schema),
         name = quote_literal(&table.name.name),
@@ -317,7 +321,7 @@ fn list_pattern_checks(plan: &QueryPlan, names: &impl SqlNames) -> Vec<String> {
             {
                 let pattern = format!("({} COLLATE \"C\")", arguments[1].to_sql(names));
                 checks.push(format!(
-                    r"(regexp_replace({pattern}, '\\(.)', '\1', 'g') LIKE {pattern}) IS NOT FALSE"
+                    r"(pg_catalog.regexp_replace({pattern}, '\\(.)', '\1', 'g') LIKE {pattern}) IS NOT FALSE"
                 ));
             }
         });

@@ -74,6 +74,10 @@ pub fn decode_column(row: &Row, index: usize) -> (Value, Type) {
 pub struct NumberedNames;
 
 impl SqlNames for NumberedNames {
+    fn qualifies_built_ins(&self) -> bool {
+        true
+    }
+
     fn get_column_sql(&self, column: ColumnRef) -> String {
         format!("column_{}", column.column)
     }

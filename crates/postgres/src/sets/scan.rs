@@ -122,6 +122,10 @@ impl SetDatabase {
 }
 
 impl SqlNames for SetScan {
+    fn qualifies_built_ins(&self) -> bool {
+        true
+    }
+
     fn get_column_sql(&self, column: ColumnRef) -> String {
         format!("t.{}", quote_identifier(&self.get_table().columns[column.column].name))
     }
@@ -169,9 +173,12 @@ impl SetScan {
         for row in self.query_rows(&sql).await? {
             let start = format!("{}::{}", quote_literal(row.get(0)), value_type.to_sql());
             let previous = ranges.len() - 1;
-            ranges[previous].condition += &format!(" AND {key} < {start}");
+            ranges[previous].condition += &format!(" AND {key} OPERATOR(pg_catalog.<) {start}");
             let snapshot_name = Some(row.get::<_, &str>(1).into());
-            ranges.push(RowSelection { condition: format!("{key} >= {start}"), snapshot_name });
+            ranges.push(RowSelection {
+                condition: format!("{key} OPERATOR(pg_catalog.>=) {start}"),
+                snapshot_name,
+            });
         }
         Ok(ranges)
     }
