@@ -73,9 +73,9 @@ an unshown guard. That needs no `SERIALIZABLE`: a `STABLE` function reads the ol
 
 ## What remains
 
-`read_tracing.sql` still replaces table names in the output of `pg_get_viewdef`, and rejects the write if it cannot. `WITH` queries
+`read_tracing.sql` still replaces table names in the output of `pg_get_viewdef`, and rejects the write unless the view's range tables [confirm the count](decisions-by-text.md). `WITH` queries
 of those names need no replacement, but shadow only unqualified names. That version rejected 20 independent writes of
 `view_guard_rejects_independent_write.py`, whose tables are outside the `search_path`, and was reverted.
 
 Any other row that the device wrote before the rejection counts as unseen. Tracing every call of a backlog would fix that, at the price of
-`SERIALIZABLE` for ordinary writes. The cost of a backlog in doubt was not measured.
+`SERIALIZABLE` for ordinary writes.

@@ -1,4 +1,4 @@
-"""A backlog of edits with a trigger, whose first write can be rejected. A sequence counts the trigger's calls."""
+"""A backlog of edits with a trigger, whose first write can be rejected. Sequences count the trigger's calls."""
 
 from access_support import wait_for_verdicts
 from harness import OWN_ROW, require_promise
@@ -9,7 +9,11 @@ CREATE TABLE jobs (id int PRIMARY KEY, owner_id int NOT NULL, title text CHECK (
     updated_at timestamptz);
 INSERT INTO jobs SELECT n, 1 FROM generate_series(1, {WRITE_COUNT}) AS n;
 CREATE SEQUENCE calls;
-CREATE FUNCTION set_updated_at() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('calls'); NEW.updated_at := now(); RETURN NEW; END $$;
+CREATE SEQUENCE dynamic_calls;
+CREATE FUNCTION set_updated_at() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE call_stack text; BEGIN
+    GET DIAGNOSTICS call_stack = PG_CONTEXT;
+    PERFORM nextval('calls'), CASE WHEN strpos(call_stack, 'muster.mutation_') = 0 THEN nextval('dynamic_calls') END;
+    NEW.updated_at := now(); RETURN NEW; END $$;
 CREATE TRIGGER set_updated_at BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION set_updated_at();
 """
 VALUES = {"title": "Pump 7 leaks", "note": "Seal 2 replaced", "code": "R12", "priority": 7, "minutes": 45}
@@ -17,15 +21,16 @@ QUERIES = {"jobs": "SELECT id, title FROM jobs WHERE owner_id = :auth_owner_id O
 MUTATIONS = {"edit_job": f"UPDATE jobs SET {', '.join(f'{name} = :{name}' for name in VALUES)} {OWN_ROW}"}
 
 
-def check_call_count(cluster, has_trigger, office_sql):
+def check_call_count(cluster, has_trigger, office_sql, calls_per_write_max):
     cluster.start(SCHEMA, QUERIES, MUTATIONS)
     cluster.wait_for_value("SELECT max(marked_at) > min(marked_at) + '1 s' FROM muster.position_times", "t")
     device = cluster.open_device("jobs")
     device.set_online(False)
-    cluster.run_sql(f"{office_sql}; ALTER SEQUENCE calls RESTART")
+    cluster.run_sql(f"{office_sql}; ALTER SEQUENCE calls RESTART; ALTER SEQUENCE dynamic_calls RESTART")
     for job_id in range(1, WRITE_COUNT + 1):
         device.run_mutation("edit_job", id=job_id, **VALUES | ({"title": ""} if has_trigger and job_id == 1 else {}))
     device.set_online(True)
     assert len(wait_for_verdicts(device)) == has_trigger, device.get_rejections()
     call_count = int(cluster.run_sql("SELECT last_value FROM calls"))
-    require_promise(call_count <= 4 * WRITE_COUNT, f"the trigger has run {call_count} times for {WRITE_COUNT} writes")
+    require_promise(call_count <= calls_per_write_max * WRITE_COUNT, f"the trigger has run {call_count} times for {WRITE_COUNT} writes")
+    require_promise(cluster.run_sql("SELECT is_called FROM dynamic_calls") == "f", "a statement was planned anew, outside the mutation's function")

@@ -17,6 +17,12 @@ pub struct StatementNames {
     pub calls: BTreeSet<String>,
     /// A literal such as `'now'` may stand for the time at which the statement is parsed.
     pub has_time_literal: bool,
+    /// It is a `CALL`, and not a `SELECT` of a function.
+    pub is_procedure_call: bool,
+    /// It is a `CALL` whose arguments are all parameters.
+    pub passes_only_parameters: bool,
+    /// The select list of each `EXISTS (SELECT * FROM`, which reads no column.
+    pub unused_wildcards: Vec<Range<usize>>,
 }
 
 pub fn list_statement_names(sql: &str) -> StatementNames {
@@ -36,7 +42,33 @@ pub fn list_statement_names(sql: &str) -> StatementNames {
             });
         }
     }
+    names.is_procedure_call =
+        tokens.first().is_some_and(|own| get_keyword(&own.0) == Keyword::CALL);
+    let mut arguments = tokens.iter().skip_while(|own| own.0 != Token::LParen).skip(1);
+    names.passes_only_parameters = names.is_procedure_call
+        && arguments.all(|own| {
+            matches!(own.0, Token::Placeholder(_) | Token::Comma | Token::RParen | Token::EOF)
+        });
+    names.unused_wildcards = list_unused_wildcards(sql);
     names
+}
+
+fn list_unused_wildcards(sql: &str) -> Vec<Range<usize>> {
+    let tokens = tokenize(sql).0.into_iter().map(|(own, range)| (own.token, range));
+    let (tokens, ranges): (Vec<_>, Vec<_>) =
+        tokens.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).unzip();
+    let find_wildcard = |index: usize| {
+        let [exists, Token::LParen, select, list @ ..] = &tokens[index..] else { return None };
+        let (token_count, next) = match list {
+            [Token::Mul, next, ..] => (1, next),
+            [Token::Word(_), Token::Period, Token::Mul, next, ..] => (3, next),
+            _ => return None,
+        };
+        ([exists, select, next].map(get_keyword)
+            == [Keyword::EXISTS, Keyword::SELECT, Keyword::FROM])
+        .then(|| ranges[index + 3].start..ranges[index + 2 + token_count].end)
+    };
+    (0..tokens.len()).filter_map(find_wildcard).collect()
 }
 
 /// A part of a statement in which a column hides those of the same name around it.
@@ -229,6 +261,26 @@ mod tests {
         ] {
             let actual = create_forwarding_select(sql, "s").replace("muster_", "");
             assert_eq!(actual, format!("select {expected}"));
+        }
+    }
+
+    #[test]
+    fn finds_unused_wildcards_and_plain_calls_by_their_tokens() {
+        let sql = r#"delete from t where exists ( select "A b" . * from u ) and x = 'exists ( select * from'
+            and exists ( select * from v ) and y in ( select * from w )"#;
+        let wildcards = list_statement_names(sql).unused_wildcards;
+        assert_eq!(
+            Vec::from_iter(wildcards.into_iter().map(|own| &sql[own])),
+            [r#""A b" . *"#, "*"]
+        );
+        for (sql, expected) in [
+            (r#"call "a(b" ( $1 , $2 )"#, (true, true)),
+            ("call run ( )", (true, true)),
+            ("call run ( $1 + 1 )", (true, false)),
+            ("select run ( $1 )", (false, false)),
+        ] {
+            let names = list_statement_names(sql);
+            assert_eq!((names.is_procedure_call, names.passes_only_parameters), expected, "{sql}");
         }
     }
 }

@@ -140,12 +140,12 @@ BEGIN
                 write_checks := CASE WHEN known_at_us IS NOT NULL THEN write_checks || jsonb_build_object('known_at_us', known_at_us)
                                      ELSE nullif(write_checks - '{known_epoch, known_lsn, known_commits, is_current}'::text[], '{}') END;
             END IF;
-            IF write_checks ?| '{latest_us,known_at_us}' THEN
-                IF NOT is_serializable THEN
-                    status := 'needs_serializable';
-                    EXIT;
-                END IF;
-            ELSIF basis IS NOT NULL AND (is_serializable OR state ? 'hidden_guards' OR basis -> 'precedes_unshown_guard' = 'true') THEN
+            IF write_checks ?| '{latest_us,known_at_us}' AND NOT is_serializable THEN
+                status := 'needs_serializable';
+                EXIT;
+            ELSIF basis IS NOT NULL AND write_checks -> 'latest_us' IS NULL
+                AND (is_serializable OR state ? 'hidden_guards' OR basis -> 'precedes_unshown_guard' = 'true')
+            THEN
                 doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id));
                 IF state -> 'hidden_guards' ? 'records_versions' AND basis -> 'precedes_unshown_guard' = 'true' THEN
                     write_checks := coalesce(write_checks, '{}') || jsonb_build_object('seen_at_us', muster.find_seen_time(basis));
@@ -164,9 +164,7 @@ BEGIN
                         write_checks := coalesce(write_checks, '{}') || jsonb_build_object('trigger_arguments', state #> '{hidden_guards,trigger_arguments}');
                     END IF;
                     IF is_serializable THEN
-                        -- The others are traced, so that their versions count as seen for the writes in doubt that follow.
-                        write_checks := coalesce(write_checks, '{}') || jsonb_build_object(
-                            'known_at_us', muster.find_seen_time(basis), CASE WHEN is_in_doubt THEN 'is_in_doubt' ELSE 'is_current' END, true);
+                        write_checks := muster.add_seen_time(coalesce(write_checks, '{}'), muster.find_seen_time(basis), is_in_doubt);
                     ELSIF is_in_doubt OR doubts ? 'may_precede_doubt' THEN
                         status := 'needs_serializable';
                         EXIT;
@@ -179,7 +177,7 @@ BEGIN
                     EXECUTE state ->> 'constraint_modes_sql';
                 END IF;
                 no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])
-                    WHEN write_checks ? 'trigger_arguments' THEN muster.run_unless_compared(
+                    WHEN write_checks ? 'is_in_doubt' THEN muster.run_doubtful_mutation(
                         mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
                         write_checks, push_device_id)
                     ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offsets[index], write_checks, push_device_id) END;

@@ -12,6 +12,14 @@ DECLARE
     compiled regtype := to_regtype(parameter_use ->> 'type');
     current record;
 BEGIN
+    -- The query below takes half a millisecond.
+    IF parameter_use -> 'tables' -> 1 IS NULL AND EXISTS (
+        SELECT FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid
+        WHERE attrelid = to_regclass(parameter_use #>> '{tables,0}') AND attname = (parameter_use ->> 'column')::name
+          AND atttypid = compiled AND typtype <> 'd' AND typcategory <> 'A')
+    THEN
+        RETURN parameter_use ->> 'type';
+    END IF;
     WITH RECURSIVE types (id, depth) AS (
         SELECT atttypid, 0 FROM jsonb_array_elements_text(parameter_use -> 'tables') AS name
         JOIN pg_attribute ON attrelid = to_regclass(name) AND attname = (parameter_use ->> 'column')::name
@@ -88,10 +96,12 @@ BEGIN
 END $$;
 
 -- For each column of the JSON array `written_rows`, its sorted values under the name `prefix column`.
-CREATE OR REPLACE FUNCTION muster.group_by_column(prefix text, written_rows jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
-RETURN (SELECT coalesce(jsonb_object_agg(prefix || ' ' || key, column_values), '{}') FROM (
-    SELECT key, jsonb_agg(field.value ORDER BY field.value) AS column_values
-    FROM jsonb_array_elements(written_rows) AS written_row, jsonb_each(written_row) AS field GROUP BY key) AS columns);
+CREATE OR REPLACE FUNCTION muster.group_by_column(prefix text, written_rows jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_object_agg(prefix || ' ' || key, column_values), '{}') FROM (
+        SELECT key, jsonb_agg(field.value ORDER BY field.value) AS column_values
+        FROM jsonb_array_elements(written_rows) AS written_row, jsonb_each(written_row) AS field GROUP BY key) AS columns);
+END $$;
 
 -- Has the result of muster.run_mutation. With `records_effects`, it leaves a JSON object in the
 -- setting muster.effects, with each row count, each call, and the values that each statement without a

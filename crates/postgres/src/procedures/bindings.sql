@@ -64,7 +64,7 @@ DECLARE
     binding jsonb;
 BEGIN
     -- No such body can have a CALL, which names no table.
-    IF probe_sql LIKE 'call %' THEN
+    IF names -> 'is_procedure_call' = 'true' THEN
         PERFORM set_config('search_path', mutation.search_path, true);
         schemas := pg_catalog.current_schemas(false);
         PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
@@ -73,12 +73,10 @@ BEGIN
             'fingerprint', muster.hash_candidates(names, '[]'), 'objects', ARRAY(
                 SELECT muster.describe_object(p.tableoid, p.oid) || jsonb_build_object(
                     'argument_count', pronargs, 'is_exact', proargtypes::text = array_to_string(types::oid[], ' ')
-                        AND names ->> 'probe' ~ '^[^(]+\(([\s,]*\(NULL::%\d+\$s\))*\s*\)$')
+                        AND names -> 'passes_only_parameters' = 'true')
                 FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace
                 WHERE names -> 'calls' ? proname AND p.oid >= 16384 AND (nspname = ANY (schemas) OR names -> 'words' ? nspname)));
     END IF;
-    -- This asterisk would count as a use of every column.
-    probe_sql := regexp_replace(probe_sql, '\mexists ?\( ?select (\w+ ?\. ?)?\* from\M', 'exists (select from', 'g');
     probe_sql := format('CREATE FUNCTION %s() RETURNS void LANGUAGE sql BEGIN ATOMIC %s; END', probe_name, probe_sql);
     BEGIN
         PERFORM set_config('muster.is_handling_ddl', 'on', true), set_config('search_path', mutation.search_path, true);

@@ -15,6 +15,8 @@
 --   is_current          those three are a later write's, for which it only records its versions
 --   keys                the key of each statement's target
 --   is_in_doubt         it may depend on a rejected write, and its device had every commit before known_at_us
+--   has_seen_time       its device had shown every commit before known_at_us
+--   lost_at_us          it is in doubt and from a lost history, and this is its known_at_us without the doubt
 --   trigger_arguments   it is in doubt only if a trigger compares an argument with one of these numbers
 --   seen_at_us          a later write may be in doubt, and its device had every commit before this time
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent

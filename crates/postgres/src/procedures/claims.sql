@@ -40,31 +40,39 @@ CREATE OR REPLACE FUNCTION muster.read_direct_effect(mutation_id bigint, argumen
 LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
     node_role text := current_setting('role');
-    target record;
+    statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
+    -- The mutation's function has cached plans, but records no effect. It needs none if each statement changes one row by its key.
+    is_dynamic boolean := muster.get_cached_state(mutation_id) -> 'is_outdated' IS DISTINCT FROM 'false' OR statements @?
+        '$[*] ? (@.has_unknown_targets == true || @.action == "Call" || @.row_count != null || @.has_conflict_clause == true)';
+    statement jsonb;
+    target_key jsonb;
     content jsonb;
     effect jsonb;
 BEGIN
-    IF muster.run_mutation_dynamically(mutation_id, arguments, true, NULL) IS NOT NULL THEN
+    IF (CASE WHEN is_dynamic THEN muster.run_mutation_dynamically(mutation_id, arguments, true, NULL)
+             ELSE muster.run_mutation(mutation_id, arguments, 0) END) IS NOT NULL
+    THEN
         RETURN NULL;
     END IF;
     SET CONSTRAINTS ALL IMMEDIATE;
     PERFORM set_config('role', node_role, true);
-    effect := current_setting('muster.effects');
-    FOR target IN
-        SELECT number, (own ->> 'table')::regclass AS table_id, coalesce(keys -> (number::integer - 1), muster.create_key(own, arguments)) AS key
-        FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number)
-    LOOP
-        CONTINUE WHEN target.key = '{}';
-        EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s', target.table_id, muster.format_condition(target.key)) INTO content;
-        effect := muster.group_by_column('statement ' || target.number, content) || effect;
+    effect := CASE WHEN is_dynamic THEN current_setting('muster.effects') ELSE '{}' END;
+    FOR number IN 1 .. jsonb_array_length(statements) LOOP
+        statement := statements -> (number - 1);
+        effect := jsonb_build_object('row count ' || number, 1) || effect;
+        target_key := coalesce(keys -> (number - 1), muster.create_key(statement, arguments));
+        CONTINUE WHEN target_key = '{}';
+        EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s', (statement ->> 'table')::regclass, muster.format_condition(target_key))
+        INTO content;
+        effect := muster.group_by_column('statement ' || number, content) || effect;
     END LOOP;
     RETURN effect;
 END $$;
 
--- Adds to `effect` that of functions, triggers and cascades since `old_counts`, which muster.count_session_changes has returned.
+-- Adds to `effect` that of functions, triggers and cascades since muster.count_session_changes has returned `old_counts` for `table_ids`.
 -- The result has `is_unknown` if a written row was not found. `removed_counts` has the number of replaced and deleted rows
 -- of each table from which they have deleted one.
-CREATE OR REPLACE FUNCTION muster.add_indirect_effect(effect jsonb, statements jsonb, old_counts jsonb) RETURNS jsonb
+CREATE OR REPLACE FUNCTION muster.add_indirect_effect(effect jsonb, statements jsonb, old_counts jsonb, table_ids oid[]) RETURNS jsonb
 LANGUAGE plpgsql STRICT AS $$
 DECLARE
     changed record;
@@ -74,7 +82,7 @@ BEGIN
         RETURN '{"is_unknown": true}';
     END IF;
     FOR changed IN
-        WITH counts AS (SELECT *, coalesce(pg_partition_root(id), id) AS root_id FROM muster.list_new_changes(old_counts)),
+        WITH counts AS (SELECT *, coalesce(pg_partition_root(id), id) AS root_id FROM muster.list_new_changes(old_counts, table_ids)),
         direct AS (
             SELECT to_regclass(statement ->> 'table') AS root_id, statement ->> 'action' = 'Delete' AS is_deletion,
                    (effect -> ('row count ' || number))::bigint AS row_count
@@ -132,14 +140,15 @@ CREATE OR REPLACE FUNCTION muster.run_claims_trial(
 LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
-    old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes() END;
+    table_ids oid[] := CASE WHEN claims IS NOT NULL THEN muster.read_table_ids() END;
+    old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes(table_ids) END;
 BEGIN
     IF claims IS NULL THEN
         effect := muster.read_direct_effect(mutation_id, arguments, keys);
     ELSE
         PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
         PERFORM muster.set_claims(claims, false);
-        SELECT muster.add_removed_rows(muster.add_indirect_effect(muster.read_direct_effect(mutation_id, arguments, keys), statements, old_counts))
+        SELECT muster.add_removed_rows(muster.add_indirect_effect(muster.read_direct_effect(mutation_id, arguments, keys), statements, old_counts, table_ids))
         INTO effect;
     END IF;
     drawn_values := muster.read_drawn_values();

@@ -79,12 +79,13 @@ BEGIN
 END $$;
 
 -- Records the deletions of an applied `lost_write`, for which the trigger does nothing. `tables` is the result of muster.list_used_tables.
-CREATE OR REPLACE FUNCTION muster.record_write_deletions(tables jsonb, lost_write jsonb) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION muster.record_write_deletions(tables jsonb, lost_write jsonb) RETURNS void LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
     INSERT INTO muster.deletions
     SELECT id, muster.format_relation(id), (lost_write ->> 'device')::uuid,
            coalesce((lost_write ->> 'decided_us')::bigint, muster.get_microseconds(now()))
-    FROM jsonb_to_recordset(tables) AS used (id oid, deleted bigint) WHERE deleted > 0
-$$;
+    FROM jsonb_to_recordset(tables) AS used (id oid, deleted bigint) WHERE deleted > 0;
+END $$;
 
 -- The name of a table into which `lost_write` has inserted a key that another writer may have deleted since.
 CREATE OR REPLACE FUNCTION muster.find_later_deletion(tables jsonb, lost_write jsonb) RETURNS text LANGUAGE plpgsql STABLE AS $$

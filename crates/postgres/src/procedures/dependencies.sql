@@ -137,6 +137,10 @@ BEGIN
     FROM branches;
 END $$;
 
+-- The number of range table entries for `table_id` in the pg_node_tree `tree`.
+CREATE OR REPLACE FUNCTION muster.count_table_uses(tree text, table_id oid) RETURNS integer LANGUAGE sql STABLE
+RETURN regexp_count(tree, ':relid ' || table_id || ' (:inh \w+ )?:relkind');
+
 -- The columns of tables that a relation shows as `column_name`. That can be `*` for which rows it has, or NULL for
 -- its whole row. `key_names` has the relation's name for each column of the same row, and is NULL if they are equal.
 CREATE OR REPLACE FUNCTION muster.list_column_origins(relation_id oid, column_name text)
@@ -163,7 +167,7 @@ BEGIN
             LEFT JOIN jsonb_each_text(source.key_names) AS inner_name ON inner_name.value = attname
             WHERE attrelid = inputs.id AND (source.key_names IS NULL OR inner_name.key IS NOT NULL)
               -- Two uses of a table can show different rows.
-              AND regexp_count(branch_tree, ':relid ' || inputs.id || ' (:inh \w+ )?:relkind|:cteList \(') = 1)
+              AND muster.count_table_uses(branch_tree, inputs.id) = 1 AND strpos(branch_tree, ':cteList (') = 0)
         FROM (
             -- A computed column may depend on all that the view reads.
             SELECT DISTINCT refobjid, unnest(ARRAY[attname::text, CASE WHEN origin IS NULL THEN '*' END])

@@ -193,12 +193,17 @@ fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &Statemen
     );
     let column_list =
         outline.omitted_list.map(|(position, _)| (position..position, "%1$s ".to_owned()));
+    let names = list_statement_names(sql);
+    // In a binding, such a wildcard would count as a use of every column.
+    let wildcards = names.unused_wildcards.iter().map(|range| (range.clone(), String::new()));
+    let mut replacements =
+        Vec::from_iter(column_list.into_iter().chain(arguments).chain(wildcards));
+    replacements.sort_by_key(|(range, _)| range.start);
     let (mut probe, mut text_start) = (String::new(), 0);
-    for (range, placeholder) in column_list.into_iter().chain(arguments) {
+    for (range, placeholder) in replacements {
         probe += &(sql[text_start..range.start].replace('%', "%%") + &placeholder);
         text_start = range.end;
     }
-    let names = list_statement_names(sql);
     let labels = parameters.iter().filter_map(|own| match own.value_type.get_scalar_type() {
         Type::Enum(own) => Some(own.labels.clone()),
         _ => None,
@@ -211,6 +216,8 @@ fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &Statemen
         "calls": names.calls,
         "labels": Vec::from_iter(labels.flatten()),
         "has_time_literal": names.has_time_literal,
+        "is_procedure_call": names.is_procedure_call,
+        "passes_only_parameters": names.passes_only_parameters,
         "has_wildcard": outline.source_range.clone().is_some_and(|range| has_wildcard(&sql[range])),
         "has_repeated_calls":
             order_guards(sql, parameters) != order_guards_without_repeated_calls(sql, parameters),

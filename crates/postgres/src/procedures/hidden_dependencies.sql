@@ -135,6 +135,18 @@ BEGIN
         WHERE epoch = (basis -> 'epoch')::bigint AND lsn <= '0/0'::pg_lsn + (basis -> 'lsn')::numeric ORDER BY lsn DESC LIMIT 1), 0);
 END $$;
 
+-- The `checks` of a write that follows a rejection, and whose device had shown every commit before `seen_at_us`. A write that is
+-- not in doubt is traced, so that its versions count as seen for those that follow, unless it is from a lost history. The backup can
+-- have versions that its device had not shown, so such a write in doubt gets the earlier of both times.
+CREATE OR REPLACE FUNCTION muster.add_seen_time(checks jsonb, seen_at_us bigint, is_in_doubt boolean) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN checks || CASE
+    WHEN NOT checks ? 'known_at_us' THEN jsonb_build_object(
+        'known_at_us', seen_at_us, 'has_seen_time', true, CASE WHEN is_in_doubt THEN 'is_in_doubt' ELSE 'is_current' END, true)
+    WHEN is_in_doubt THEN jsonb_build_object(
+        'known_at_us', least(seen_at_us, (checks ->> 'known_at_us')::bigint), 'has_seen_time', true, 'is_in_doubt', true,
+        'lost_at_us', checks -> 'known_at_us')
+    ELSE '{}' END;
+
 -- The rejections that the device may not have had when it made the writes of `basis`, or NULL.
 CREATE OR REPLACE FUNCTION muster.list_unknown_rejections(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
@@ -187,7 +199,7 @@ DECLARE
         FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number)));
     table_ids oid[] := ARRAY(SELECT DISTINCT to_regclass(own ->> 'table') FROM jsonb_array_elements(targets) AS own);
     old_counts jsonb := muster.count_session_changes(table_ids);
-    seen_write jsonb := muster.describe_lost_write(jsonb_build_object('known_at_us', checks -> 'seen_at_us'), device);
+    seen_write jsonb := muster.describe_lost_write(jsonb_build_object('known_at_us', checks -> 'seen_at_us', 'has_seen_time', true), device);
     result record;
 BEGIN
     SELECT muster.list_seen_targets(muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device), targets, seen_write)

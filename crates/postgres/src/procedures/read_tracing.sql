@@ -85,15 +85,17 @@ BEGIN
     -- Under this search_path, every table has its schema. Keywords are in upper case, and aliases are not.
     definition := replace(rtrim(pg_get_viewdef(relation_id), ';'), '%', '%%');
     FOR input IN
-        SELECT c.oid::regclass::text AS name, relname, muster.format_traced_relation(c.oid, rejected_rows, has_role) AS query
+        SELECT c.oid AS id, c.oid::regclass::text AS name, relname, muster.format_traced_relation(c.oid, rejected_rows, has_role) AS query
         FROM pg_class AS c WHERE c.oid <> relation_id AND c.oid = ANY (ARRAY(
             SELECT refobjid FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_rewrite'::regclass, rule_id, 'pg_class'::regclass)))
     LOOP
         CONTINUE WHEN input.query IS NULL;
         pattern := '(?<=[ (])' || regexp_replace(replace(input.name, '%', '%%'), '[[:punct:]]', '\\\&', 'g');
-        -- A view reads with the policies of its owner, and a materialized view has older rows.
-        IF has_role OR (SELECT relkind <> 'v' FROM pg_class WHERE oid = relation_id) OR definition !~ pattern
-            OR regexp_count(definition, pattern) <> regexp_count(regexp_replace(definition, '''[^'']*''', '', 'g'), pattern)
+        -- A view reads with the policies of its owner, and a materialized view has older rows. The range tables of the
+        -- rule must have the input exactly as often as the text has its name, or a replacement would miss or invent a use.
+        IF has_role OR (SELECT relkind <> 'v' FROM pg_class WHERE oid = relation_id)
+            OR regexp_count(definition, pattern || '(?![\w$"])') IS DISTINCT FROM
+               (SELECT nullif(muster.count_table_uses(ev_action, input.id), 0) FROM pg_rewrite WHERE oid = rule_id)
         THEN
             RAISE 'view % cannot be traced', relation_id USING ERRCODE = 'MU000';
         END IF;

@@ -10,10 +10,11 @@
 --                where they only underlie an older version
 --   branched_at_us  null, or the time after which its history lacks the commits of the backup
 --   decided_us   when it was first decided, or null if it was pending
+--   has_seen_time  its device had shown every commit before known_at_us, and only a version that it had shown is older
 
 -- Per relation of the application that this session has used, its `scans`, and the rows `inserted`, `updated`,
 -- `deleted` and `fetched`.
-CREATE OR REPLACE FUNCTION muster.read_access_counters() RETURNS jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.read_access_counters() RETURNS jsonb LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE configuration_limit_exceeded USING MESSAGE = 'a write from before a restore needs track_counts = on';
@@ -32,7 +33,7 @@ END $$;
 -- number of `scans`, the `pages` and `tuples` that it has read, and the `unlocked_count` of the rows that it has read without a
 -- predicate lock. `is_locked` says that it has one on the table or an index, `is_whole` that it may have read any row, and
 -- `is_opaque` that the table's versions cannot be read, because it is foreign, or the transaction has emptied or altered it.
-CREATE OR REPLACE FUNCTION muster.list_used_tables(old_counters jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.list_used_tables(old_counters jsonb) RETURNS jsonb LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN (
         WITH session_locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid = pg_backend_pid()),
@@ -72,7 +73,7 @@ END $$;
 -- ON CONFLICT takes no predicate lock, so this reads the rows with which the inserts of `statements` can conflict.
 -- Otherwise their whole tables would count as read.
 CREATE OR REPLACE FUNCTION muster.read_conflicting_rows(statements jsonb, arguments text[]) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     query text;
 BEGIN
@@ -151,7 +152,7 @@ END $$;
 -- it has the snapshot from before the write if both are called in one statement.
 -- A table that it cannot read within `timeout` is a conflict.
 CREATE OR REPLACE FUNCTION muster.find_conflict(trace jsonb, lost_write jsonb, timeout interval) RETURNS jsonb
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     range_sql CONSTANT text := 'ctid >= ''(%s,0)'' AND ctid < ''(%s,0)''';
     chunk_page_count CONSTANT integer := 256;

@@ -12,8 +12,10 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- The condition that each column in `columns` has its value.
-CREATE OR REPLACE FUNCTION muster.format_condition(columns jsonb) RETURNS text LANGUAGE sql IMMUTABLE
-RETURN (SELECT coalesce(string_agg(format('%I = %L', key, value), ' AND '), 'true') FROM jsonb_each_text(columns));
+CREATE OR REPLACE FUNCTION muster.format_condition(columns jsonb) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(string_agg(format('%I = %L', key, value), ' AND '), 'true') FROM jsonb_each_text(columns));
+END $$;
 
 -- The hash of each value of `target`, or NULL if the row does not exist.
 CREATE OR REPLACE FUNCTION muster.hash_target(target jsonb, OUT value_hashes jsonb)

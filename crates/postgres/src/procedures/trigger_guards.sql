@@ -53,22 +53,25 @@ END $$;
 
 -- Runs the mutation and rolls it back. Without an error, `written_values` has the result of muster.add_indirect_effect, `counts`
 -- the number of changed rows by table, and `updated_prefixes` the statements and tables with updated rows.
--- `is_invalid` says that `type_name` or a constraint of a target has refused argument `number`.
+-- `is_invalid` says that `type_name` or a constraint of a target has refused the `substitute` of argument `number`. That is NULL
+-- for the write's own arguments, whose serialization failure is raised so that the node repeats the write. `table_ids` are the application's tables.
 CREATE OR REPLACE FUNCTION muster.run_guard_trial(
-    mutation_id bigint, arguments text[], number integer, type_name text,
+    mutation_id bigint, own_arguments text[], table_ids oid[], number integer, substitute text, type_name text,
     OUT written_values jsonb, OUT counts jsonb, OUT updated_prefixes text[], OUT is_invalid boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
-    table_ids oid[] := muster.get_cached_table_ids();
     old_counts jsonb := muster.count_session_changes(table_ids);
+    arguments text[] := own_arguments;
     failed_table text;
     failed_type text;
     failed_constraint text;
-    failure_detail text;
 BEGIN
-    is_invalid := true;
-    EXECUTE format('SELECT %L::%s', arguments[number], type_name);
+    IF number IS NOT NULL THEN
+        arguments[number] := substitute;
+        is_invalid := true;
+        EXECUTE format('SELECT %L::%s', substitute, type_name);
+    END IF;
     is_invalid := false;
     written_values := muster.read_direct_effect(mutation_id, arguments);
     WITH changes AS (SELECT * FROM muster.list_new_changes(old_counts, table_ids))
@@ -77,7 +80,7 @@ BEGIN
         UNION SELECT 'statement ' || index FROM changes, jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index)
         WHERE written > inserted AND to_regclass(own ->> 'table') IN (id, pg_partition_root(id)))
     INTO counts, updated_prefixes;
-    written_values := muster.add_indirect_effect(written_values, statements, old_counts);
+    written_values := muster.add_indirect_effect(written_values, statements, old_counts, table_ids);
     IF written_values ? 'is_unknown' THEN
         written_values := NULL;
     END IF;
@@ -88,11 +91,12 @@ WHEN SQLSTATE 'MU100' THEN
 WHEN lock_not_available OR insufficient_resources THEN
     RAISE;
 WHEN OTHERS OR assert_failure THEN
-    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_type = PG_DATATYPE_NAME, failed_constraint = CONSTRAINT_NAME,
-        failure_detail = PG_EXCEPTION_DETAIL;
-    -- A guard can raise this code too. PostgreSQL's own conflict has a detail that is never translated, and the write is repeated.
-    IF SQLSTATE = '40001' AND starts_with(failure_detail, 'Reason code: ') THEN
+    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_type = PG_DATATYPE_NAME, failed_constraint = CONSTRAINT_NAME;
+    IF SQLSTATE = '40001' AND number IS NULL THEN
         RAISE;
+    ELSIF SQLSTATE = '40001' THEN
+        -- A guard can raise this code too, but only a conflict with another transaction recurs with the write's own arguments.
+        PERFORM muster.run_guard_trial(mutation_id, own_arguments, table_ids, NULL, NULL, NULL);
     END IF;
     written_values := NULL;
     is_invalid := is_invalid OR failed_constraint <> '' AND (failed_type <> '' OR EXISTS (
@@ -133,20 +137,19 @@ END $$;
 
 -- Whether argument `number` decides nothing but its own columns. With each valid substitute the mutation must succeed, change
 -- as many rows, give its other assignments the same values, and store the argument, and its triggers must show no comparison.
--- Without a valid substitute, nothing is shown.
-CREATE OR REPLACE FUNCTION muster.is_only_stored(mutation_id bigint, arguments text[], number integer) RETURNS boolean LANGUAGE plpgsql AS $$
+-- Without a valid substitute, nothing is shown. `original` is the result of muster.run_guard_trial for the write's own arguments.
+CREATE OR REPLACE FUNCTION muster.is_only_stored(mutation_id bigint, arguments text[], table_ids oid[], number integer, original record)
+RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
     type_name text := (
         SELECT concat(own ->> 'type', own ->> 'dimensions') FROM jsonb_path_query(statements, '$[*].names.parameter_uses[*]') AS own
         WHERE own -> 'number' = to_jsonb(number) LIMIT 1);
     substitutes text[] := muster.list_lower_values(arguments[number], type_name);
-    changed_arguments text[] := arguments;
     substitute text;
     own_names text[];
     other_names text[];
     ignored_names text[];
-    original record;
     attempt record;
     outcomes jsonb[];
 BEGIN
@@ -157,15 +160,13 @@ BEGIN
            array_agg(name) FILTER (WHERE NOT value @> to_jsonb(number)), array_agg(name) INTO own_names, other_names, ignored_names
     FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, index), jsonb_each(own -> 'assigned_parameters'),
          concat_ws(' ', 'statement', index, key) AS name;
-    original := muster.run_guard_trial(mutation_id, arguments, number, type_name);
     IF original.written_values IS NULL THEN
         RETURN false;
     END IF;
     outcomes := ARRAY[original.written_values];
     FOR round IN 1 .. 2 LOOP
         FOREACH substitute IN ARRAY substitutes LOOP
-            changed_arguments[number] := substitute;
-            attempt := muster.run_guard_trial(mutation_id, changed_arguments, number, type_name);
+            attempt := muster.run_guard_trial(mutation_id, arguments, table_ids, number, substitute, type_name);
             CONTINUE WHEN attempt.is_invalid;
             IF attempt.written_values IS NULL OR muster.list_differences(original.written_values, attempt.written_values) && other_names
                 OR EXISTS (SELECT FROM jsonb_each(original.counts) WHERE value > coalesce(attempt.counts -> key, '0'))
@@ -178,7 +179,7 @@ BEGIN
         FOR pass IN 1 .. CASE WHEN cardinality(outcomes) > 1 THEN 2 ELSE 0 END LOOP
             -- A column of an inserted row that differs for the same argument has something else, such as a clock in seconds.
             IF pass = 2 THEN
-                attempt := muster.run_guard_trial(mutation_id, arguments, number, type_name);
+                attempt := muster.run_guard_trial(mutation_id, arguments, table_ids, NULL, NULL, NULL);
                 ignored_names := ignored_names || ARRAY(
                     SELECT name FROM unnest(muster.list_differences(original.written_values, attempt.written_values)) AS name
                     WHERE muster.get_name_prefix(name) <> ALL (original.updated_prefixes));
@@ -193,15 +194,41 @@ BEGIN
     RETURN false;
 END $$;
 
--- Has the result of muster.run_mutation, for a write that is in doubt only if a trigger compares one of the `trigger_arguments` of
--- `checks`. Trials are costly, so they run only if the write meets a row that its device had not seen.
-CREATE OR REPLACE FUNCTION muster.run_unless_compared(mutation_id bigint, arguments text[], checks jsonb, device uuid) RETURNS text
+-- Whether muster.is_only_stored holds for each argument of the JSON array `numbers`. Generic plans halve the cost of a trial.
+CREATE OR REPLACE FUNCTION muster.are_only_stored(mutation_id bigint, arguments text[], numbers jsonb) RETURNS boolean
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    table_ids oid[] := muster.get_cached_table_ids();
+    original record := muster.run_guard_trial(mutation_id, arguments, table_ids, NULL, NULL, NULL);
+BEGIN
+    FOR index IN 0 .. jsonb_array_length(numbers) - 1 LOOP
+        IF NOT muster.is_only_stored(mutation_id, arguments, table_ids, (numbers -> index)::integer, original) THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- Has the result of muster.run_mutation, for a write in doubt. With `trigger_arguments` in `checks`, it is in doubt only if a trigger
+-- compares one of those. Trials are costly, so they run only if the write meets a row that its device had not seen.
+CREATE OR REPLACE FUNCTION muster.run_doubtful_mutation(mutation_id bigint, arguments text[], checks jsonb, device uuid) RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
 EXCEPTION WHEN SQLSTATE 'MU004' THEN
-    IF EXISTS (SELECT FROM jsonb_array_elements(checks -> 'trigger_arguments') WHERE NOT muster.is_only_stored(mutation_id, arguments, value::integer)) THEN
+    checks := checks - 'is_in_doubt';
+    -- The rule of restores comes first, because the predicate locks of the trials would count as the write's.
+    IF checks ? 'lost_at_us' THEN
+        checks := checks - 'has_seen_time' || jsonb_build_object('known_at_us', checks -> 'lost_at_us');
+        BEGIN
+            PERFORM muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
+            RAISE USING ERRCODE = 'MU100';
+        EXCEPTION WHEN SQLSTATE 'MU100' THEN
+            NULL;
+        END;
+    END IF;
+    IF NOT checks ? 'trigger_arguments' OR NOT muster.are_only_stored(mutation_id, arguments, checks -> 'trigger_arguments') THEN
         RAISE;
     END IF;
-    RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks - 'is_in_doubt' || '{"is_current": true}', device);
+    RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks || '{"is_current": true}', device);
 END $$;

@@ -32,9 +32,10 @@ BEGIN
           AND (atthasdef OR attidentity <> '') HAVING bool_and(is_direct));
 END $$;
 
-CREATE OR REPLACE FUNCTION muster.is_reference(key pg_attribute) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = key.attrelid AND contype = 'f' AND key.attnum = ANY (conkey))
-$$;
+CREATE OR REPLACE FUNCTION muster.is_reference(key pg_attribute) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_constraint WHERE conrelid = key.attrelid AND contype = 'f' AND key.attnum = ANY (conkey));
+END $$;
 
 -- Whether `muster restore` has advanced the sequence past the values of the history of `lost_write`.
 CREATE OR REPLACE FUNCTION muster.is_sequence_advanced(sequence_id oid, lost_write jsonb) RETURNS boolean
@@ -50,12 +51,13 @@ END $$;
 
 -- Whether a key in `table_id` may be from a counter: a sequence, or a table that the write both reads and changes. ON CONFLICT
 -- on `table_id` itself comes after the key is chosen. `tables` is the result of muster.list_used_tables.
-CREATE OR REPLACE FUNCTION muster.may_use_counter(table_id oid, tables jsonb, lost_write jsonb) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT EXISTS (
+CREATE OR REPLACE FUNCTION muster.may_use_counter(table_id oid, tables jsonb, lost_write jsonb) RETURNS boolean LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN EXISTS (
         SELECT FROM jsonb_to_recordset(tables) AS used (id oid, inserted bigint, updated bigint, deleted bigint, scans bigint, is_locked boolean)
         WHERE CASE WHEN EXISTS (SELECT FROM pg_sequence WHERE seqrelid = id) THEN NOT muster.is_sequence_advanced(id, lost_write)
-                   WHEN id = table_id THEN is_locked ELSE inserted + updated + deleted > 0 AND scans > 0 END)
-$$;
+                   WHEN id = table_id THEN is_locked ELSE inserted + updated + deleted > 0 AND scans > 0 END);
+END $$;
 
 -- The numbers and texts of a table's unique indexes that a counter or a sequence could issue a second time since `lost_write`.
 CREATE OR REPLACE FUNCTION muster.list_reissuable_columns(table_id oid, lost_write jsonb) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
@@ -75,7 +77,7 @@ $$;
 
 -- Whether the reissuable columns of all `inserted_count` new rows of a table have the values that `statements` give them.
 CREATE OR REPLACE FUNCTION muster.has_given_keys(table_id oid, inserted_count bigint, statements jsonb, arguments text[], lost_write jsonb)
-RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     key_columns name[];
     condition text;

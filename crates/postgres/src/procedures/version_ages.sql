@@ -9,25 +9,29 @@ LANGUAGE sql STABLE RETURN (row_xid::text::bigint - next_xid) & 4294967295
 
 -- The age of a loaded dump for a write that is as old as `known_at_us`. If the dump has a restore since then, that is its last
 -- mark. Otherwise it continues the write's own history, and counts as older.
-CREATE OR REPLACE FUNCTION muster.find_dump_time(known_at_us bigint) RETURNS timestamptz LANGUAGE sql STABLE AS $$
-    SELECT coalesce(max(marked_at), 'epoch') FROM muster.clock_marks WHERE NOT xmin = own_xid AND (
-        EXISTS (SELECT FROM muster.detected_restores AS detected WHERE detected.known_at_us >= find_dump_time.known_at_us)
-        OR EXISTS (SELECT FROM muster.restores WHERE muster.get_microseconds(declared_at) BETWEEN known_at_us AND (
-            SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE xmin = own_xid)))
-$$;
+CREATE OR REPLACE FUNCTION muster.find_dump_time(known_at_us bigint) RETURNS timestamptz LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(max(marked_at), 'epoch') FROM muster.clock_marks WHERE NOT xmin = own_xid AND (
+            EXISTS (SELECT FROM muster.detected_restores AS detected WHERE detected.known_at_us >= find_dump_time.known_at_us)
+            OR EXISTS (SELECT FROM muster.restores WHERE muster.get_microseconds(declared_at) BETWEEN known_at_us AND (
+                SELECT min(muster.get_epoch_time(epoch)) FROM muster.clock_marks WHERE xmin = own_xid))));
+END $$;
 
 -- The transactions with an xid before `marked_xid` began by `known_at_us`, and those before `finished_xid` ended by then. The
 -- versions of `table_id` with an xid before `loaded_xid` are those of a loaded dump that is as old.
 CREATE OR REPLACE FUNCTION muster.find_backup_xids(
     table_id oid, known_at_us bigint, OUT marked_xid bigint, OUT finished_xid bigint, OUT loaded_xid bigint)
-LANGUAGE sql STABLE AS $$
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
     SELECT max(next_xid) FILTER (WHERE NOT is_loaded), max(marks.finished_xid), max(next_xid) FILTER (WHERE is_loaded) FROM (
         SELECT marked_at, next_xid, clock_marks.finished_xid, false AS is_loaded FROM muster.clock_marks WHERE xmin = own_xid
         UNION ALL SELECT marked_at, next_xid, NULL, false FROM muster.push_marks WHERE xmin = own_xid
         UNION ALL SELECT muster.find_dump_time(known_at_us), next_xid, NULL, true FROM muster.load_marks
         WHERE load_marks.table_id = find_backup_xids.table_id AND xmin = own_xid) AS marks
     WHERE muster.get_microseconds(marked_at) <= known_at_us AND pg_snapshot_xmax(pg_current_snapshot())::text::bigint - next_xid < 2147483648
-$$;
+    INTO marked_xid, finished_xid, loaded_xid;
+END $$;
 
 -- The 64-bit form of a recent xid.
 CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
@@ -36,7 +40,7 @@ RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age
 -- The basis of a version that rests on no replay of another device.
 CREATE OR REPLACE FUNCTION muster.get_empty_basis() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 9223372036854775807;
 
-CREATE OR REPLACE FUNCTION muster.describe_lost_write(checks jsonb, device uuid) RETURNS jsonb LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.describe_lost_write(checks jsonb, device uuid) RETURNS jsonb LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     -- A device has no time for the writes that version 0.1.0 confirmed.
     decided_us bigint := nullif((checks -> 'latest_us')::bigint, 0);
@@ -45,7 +49,7 @@ DECLARE
     own_epoch bigint := checks ->> CASE WHEN checks ? 'latest_us' THEN 'first_epoch' ELSE 'known_epoch' END;
 BEGIN
     RETURN jsonb_build_object(
-        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us,
+        'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us, 'has_seen_time', checks ? 'has_seen_time',
         'start_us', greatest(coalesce(muster.get_epoch_time(own_epoch), muster.get_empty_basis()), (
             SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores WHERE muster.get_microseconds(declared_at) < earliest_us)),
         'branched_at_us', (
@@ -96,6 +100,7 @@ BEGIN
             SELECT CASE WHEN device_id = (lost_write ->> 'device')::uuid THEN basis_us
                         WHEN decided_at_us < (lost_write -> 'earliest_us')::bigint THEN least(basis_us, decided_at_us) END) AS basis (own_basis_us)
         WHERE id = (SELECT muster.extend_xid(row_xid)) AND table_id = ANY (table_ids) AND own_basis_us >= (lost_write -> 'start_us')::bigint
+          AND (is_seen OR lost_write -> 'has_seen_time' = 'false')
           -- A subtransaction has the commit time of its transaction, but two transactions can commit in one microsecond.
           AND (xmin = row_xid OR muster.find_commit_time(xmin) = committed_at AND NOT EXISTS (
               SELECT FROM unnest(concurrent_xids) AS other_xid WHERE muster.find_commit_time(other_xid) = committed_at)));
@@ -103,7 +108,7 @@ END $$;
 
 -- Records that the versions which this transaction has made in `table_ids` are as old as `lost_write`, and rest on `basis_us`. Its
 -- subtransactions are among the running xids from its own to a new one. Each other such xid belongs to a transaction that is running.
-CREATE OR REPLACE FUNCTION muster.record_versions(lost_write jsonb, table_ids oid[], basis_us bigint) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.record_versions(lost_write jsonb, table_ids oid[], basis_us bigint) RETURNS void LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     last_xid xid;
     concurrent_xids xid[];
@@ -122,8 +127,9 @@ BEGIN
     concurrent_xids := ARRAY(SELECT backend_xid FROM pg_stat_get_activity(NULL) WHERE backend_xid IS NOT NULL AND pid <> pg_backend_pid());
     -- A transaction is prepared before it leaves its session.
     concurrent_xids := concurrent_xids || ARRAY(SELECT transaction FROM pg_prepared_xact());
-    INSERT INTO muster.recovered_versions (id, device_id, decided_at_us, table_ids, basis_us, concurrent_xids)
-    SELECT id, (lost_write ->> 'device')::uuid, (lost_write ->> 'decided_us')::bigint, table_ids, basis_us, concurrent_xids
+    INSERT INTO muster.recovered_versions (id, device_id, decided_at_us, table_ids, basis_us, concurrent_xids, is_seen)
+    SELECT id, (lost_write ->> 'device')::uuid, (lost_write ->> 'decided_us')::bigint, table_ids, basis_us, concurrent_xids,
+           lost_write -> 'has_seen_time' = 'true' OR lost_write -> 'decided_us' <> 'null'
     FROM generate_series(pg_current_xact_id()::text::bigint + 1, muster.extend_xid(last_xid)) AS id
     WHERE pg_xact_status(id::text::xid8) = 'in progress' AND id::text::xid8::xid <> ALL (concurrent_xids);
 END $$;

@@ -10,6 +10,8 @@ CREATE TABLE muster.recovered_versions (
     table_ids       oid[] NOT NULL,
     -- The first decision of the earliest replay of another device on which the versions rest, or the greatest bigint.
     basis_us        bigint,
+    -- False if only the time of a restore has bounded the versions that they replace, which the device may never have shown.
+    is_seen         boolean NOT NULL DEFAULT true,
     -- The other running transactions, to one of which `id` may belong instead.
     concurrent_xids xid[],
     recorded_at     timestamptz NOT NULL DEFAULT now()
