@@ -60,6 +60,21 @@ The trials first ran before the rule, for every later write of the backlog. One 
 They now run only if the rule would reject the write, which takes 7.4 s (one run). If every row has changed, it got worse: 180 ms a write, half of it
 in `resolve_argument_type`. I blamed the transaction's custom plans, but a generic plan for that function gained nothing.
 
+The cost was that of building and planning each trial's statement, and of planning Muster's own statements under `force_custom_plan`. A trial now
+calls the mutation's function if each statement changes one row by its key. The arguments share one trial with the write's own values, the helpers
+have generic plans, and those in SQL, which PostgreSQL plans at each call, are in PL/pgSQL. Generic plans alone gained little (7.8 to 6.8 s for 40 contested writes, one run).
+
+These are PostgreSQL's CPU seconds for 500 edits of five columns with a clock and an audit trigger, in three alternating runs on a machine with a load of 60 to 170:
+
+| After one rejection | 0.3.0 | Before | Now |
+|---|---|---|---|
+| No row has changed | 2.0, 1.7, 1.4 | 11.3, 8.4, 10.2 | 6.7, 4.8, 5.4 |
+| Every row has changed | Not run | 79, 119, 109 | 19, 28, 24 |
+
+The last three took 21, 44 and 26 s, so that case has little margin to P4's 30 s. Without a rejection the backlog took 1.5 s (one run). The rest is the rule:
+a `SERIALIZABLE` transaction per write, and 17 trials per contested one. Two ways to fewer trials were rejected by reading, because they weaken it.
+Substituting all arguments at once misses a guard that applies only for a certain status, and so does reusing the outcome for another row.
+
 Any `VOLATILE` trigger now counts as writing any row. By itself that rejected the third of the edits A, B (a conflict), A, because the
 device's first edit counted as unseen. So an update by key records its version if it has replaced a seen one and a later write has
 an unshown guard. That needs no `SERIALIZABLE`: a `STABLE` function reads the old version's `xmin` and `xmax`.
