@@ -1,6 +1,6 @@
 //! Runs every check on every shard, in parallel.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -15,7 +15,7 @@ use crate::device::{DeviceRecord, Observation, read_device};
 use crate::digests::{ViewResults, check_digests};
 use crate::error::{CheckError, Result};
 use crate::interface::{CheckInput, CheckReport, Part, Rule};
-use crate::log::{Event, Record, find_logs, read_log};
+use crate::log::{Event, Record, Start, find_logs, read_log};
 use crate::replay::{Replay, copy_database};
 use crate::results::check_results;
 use crate::shard::{Shard, View};
@@ -34,7 +34,15 @@ type Sampled = (Vec<Observation>, Vec<Claim>);
 pub async fn check(input: &CheckInput) -> Result<CheckReport> {
     let load_shard = |shard| Shard::load(&input.app_directory, shard).map(Arc::new);
     let shards = input.shards.iter().map(|shard| shard.as_ref().map(load_shard).transpose());
-    let shards: Arc<[Option<Arc<Shard>>]> = shards.collect::<Result<_>>()?;
+    let moved_key = input.key_move.as_ref().map(|key_move| {
+        Result::<_>::Ok((
+            Arc::new(Shard::load_moved_key(input, key_move)?),
+            key_move.devices.clone(),
+        ))
+    });
+    let shards =
+        Shards { by_index: shards.collect::<Result<_>>()?, moved_key: moved_key.transpose()? };
+    let shards = Arc::new(shards);
     let mut paths = Vec::new();
     for directory in &input.log_directories {
         paths.extend(find_logs(directory)?);
@@ -54,13 +62,44 @@ pub async fn check(input: &CheckInput) -> Result<CheckReport> {
         .await?;
     devices.sort_by_key(|device| device.start.device);
 
-    let mut report = CheckReport::default();
-    for (index, shard) in (0..).zip(shards.iter()) {
-        let Some(shard) = shard else { continue };
-        let devices = devices.extract_if(.., |device| device.start.shard == index).collect();
-        check_shard(shard, devices, input.part, &mut report).await?;
+    // Every part finds what needs no database, and the first one reports it.
+    let (mut common_report, mut decided) = (CheckReport::default(), HashSet::new());
+    let mut checks =
+        Vec::from_iter(
+            shards.by_index.iter().flatten().map(|shard| {
+                (shard, list_batches(shard, &devices, &mut decided, &mut common_report))
+            }),
+        );
+    // Its pushes are among those of its source and its target.
+    checks.extend(shards.moved_key.iter().map(|(shard, _)| (shard, Vec::new())));
+    for device in &mut devices {
+        common_report.merge(std::mem::take(&mut device.report));
+    }
+    let mut report = if input.part.index == 0 { common_report } else { CheckReport::default() };
+    for (shard, batches) in checks {
+        let is_own = |device: &mut DeviceRecord| {
+            shards.find_shard(&device.start).is_some_and(|own| Arc::ptr_eq(own, shard))
+        };
+        let devices = devices.extract_if(.., is_own).collect();
+        check_shard(shard, devices, batches, input.part, &mut report).await?;
     }
     Ok(report)
+}
+
+struct Shards {
+    by_index: Vec<Option<Arc<Shard>>>,
+    /// With its devices.
+    moved_key: Option<(Arc<Shard>, BTreeSet<u32>)>,
+}
+
+impl Shards {
+    /// The shard whose history the device sees, or `None` if another machine checks it.
+    fn find_shard(&self, start: &Start) -> Option<&Arc<Shard>> {
+        match &self.moved_key {
+            Some((shard, devices)) if devices.contains(&start.device) => Some(shard),
+            _ => self.by_index[start.shard as usize].as_ref(),
+        }
+    }
 }
 
 fn get_worker_count_max() -> usize {
@@ -68,16 +107,17 @@ fn get_worker_count_max() -> usize {
 }
 
 /// Returns `None` if the device's shard is not checked.
-fn load_device(shards: &[Option<Arc<Shard>>], path: PathBuf) -> Result<Option<DeviceRecord>> {
+fn load_device(shards: &Shards, path: PathBuf) -> Result<Option<DeviceRecord>> {
     let mut records = read_log(&path)?;
     let first_record = records.next().transpose()?;
     let create_error = |problem| CheckError::Input(format!("{} {problem}", path.display()));
     let Some(Event::Start(start)) = first_record.as_ref().map(|record| record.event.clone()) else {
         return Err(create_error("does not begin with a start event"));
     };
-    let shard =
-        shards.get(start.shard as usize).ok_or_else(|| create_error("names an unknown shard"))?;
-    let Some(shard) = shard else { return Ok(None) };
+    if start.shard as usize >= shards.by_index.len() {
+        return Err(create_error("names an unknown shard"));
+    }
+    let Some(shard) = shards.find_shard(&start) else { return Ok(None) };
     let records = first_record.map(Ok).into_iter().chain(records);
     let records: Vec<Record> = records.collect::<Result<_, _>>()?;
     read_device(shard, start, records).map(Some)
@@ -86,16 +126,13 @@ fn load_device(shards: &[Option<Arc<Shard>>], path: PathBuf) -> Result<Option<De
 async fn check_shard(
     shard: &Arc<Shard>,
     devices: Vec<DeviceRecord>,
+    batches: Vec<Batch>,
     part: Part,
     report: &mut CheckReport,
 ) -> Result<()> {
-    // Every part finds what needs no database, and the first one reports it.
-    let mut common_report = CheckReport::default();
-    let batches = list_batches(shard, &devices, &mut common_report);
     let mut views = BTreeMap::<usize, ViewResults>::new();
     let mut sampled = Vec::new();
     for device in devices {
-        common_report.merge(device.report);
         let (with_rows, without_rows): (Vec<_>, Vec<_>) =
             device.observations.into_iter().partition(|o| o.result.rows.is_some());
         let (local_claims, claims): (Vec<_>, _) =
@@ -112,9 +149,6 @@ async fn check_shard(
         }
     }
 
-    if part.index == 0 {
-        report.merge(common_report);
-    }
     // A view's id depends on the order in which the logs were read, but its text does not.
     views.retain(|_, results| {
         xxh3_64(results.view.to_string().as_bytes()) as usize % part.count == part.index
@@ -173,8 +207,13 @@ fn get_results<'a>(
 }
 
 /// Pairs the history's pushes with the logged writes. A write that no device made, and one that was
-/// decided twice, are violations.
-fn list_batches(shard: &Shard, devices: &[DeviceRecord], report: &mut CheckReport) -> Vec<Batch> {
+/// decided twice, are violations. `decided` has the stream and the sequence of each write of the other shards.
+fn list_batches<'a>(
+    shard: &'a Shard,
+    devices: &[DeviceRecord],
+    decided: &mut HashSet<(&'a str, u64)>,
+    report: &mut CheckReport,
+) -> Vec<Batch> {
     let writes = devices.iter().flat_map(|device| &device.writes);
     let writes: HashMap<_, _> = writes.map(|w| ((w.stream_id.as_str(), w.sequence), w)).collect();
     let numbers: HashMap<_, _> =
@@ -218,10 +257,14 @@ fn list_batches(shard: &Shard, devices: &[DeviceRecord], report: &mut CheckRepor
                     is_complete = false;
                     break;
                 };
+                if !decided.insert((&push.stream_id, sequence)) {
+                    let problem = format!("decided, like another shard, the write {sequence}");
+                    add_violation(&push.stream_id, push.state, problem);
+                }
                 batch.writes.push(write.clone());
             }
         }
-        batches.extend(is_complete.then_some(batch));
+        batches.extend((is_complete && !batch.writes.is_empty()).then_some(batch));
     }
     batches
 }

@@ -1,6 +1,6 @@
 //! The input and the output of a check.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,22 @@ pub struct CheckInput {
     /// Indexed by [`crate::log::Start::shard`]. `None` is a shard that another machine checks: the
     /// logs of its devices are skipped.
     pub shards: Vec<Option<ShardInput>>,
+    pub key_move: Option<KeyMoveInput>,
     pub part: Part,
+}
+
+/// A shard key that has moved during the run. Both shards must be in [`CheckInput::shards`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyMoveInput {
+    pub key: String,
+    /// The devices that have the key.
+    pub devices: BTreeSet<u32>,
+    pub source: u32,
+    pub target: u32,
+    /// A position with any other epoch is the source's.
+    pub target_epochs: Vec<u64>,
+    /// A second private copy of the source as it was before the run.
+    pub replay_database_url: String,
 }
 
 /// One of `count` disjoint shares of the work, each with its own replay databases. The merged

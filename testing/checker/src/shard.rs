@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use crate::application::{Application, Query};
 use crate::error::{CheckError, Result};
 use crate::history::{History, State};
-use crate::interface::ShardInput;
+use crate::interface::{CheckInput, KeyMoveInput, ShardInput};
 use crate::log::JsonObject;
 use crate::streams::Streams;
 
@@ -91,7 +91,24 @@ fn add_state(states: &mut ChangeStates, state: State) {
 
 impl Shard {
     pub fn load(app_directory: &Path, input: &ShardInput) -> Result<Self> {
-        let history = History::load(&input.history_path)?;
+        Self::create(app_directory, input, History::load(&input.history_path)?)
+    }
+
+    /// The shard that the devices of a moved key see: first its source, and then its target.
+    pub fn load_moved_key(input: &CheckInput, key_move: &KeyMoveInput) -> Result<Self> {
+        let get_shard = |index: u32| {
+            (input.shards.get(index as usize).and_then(Option::as_ref))
+                .ok_or_else(|| CheckError::Input(format!("the move needs the shard {index}")))
+        };
+        let (source, target) = (get_shard(key_move.source)?, get_shard(key_move.target)?);
+        let history = History::load(&source.history_path)?
+            .join_target(History::load(&target.history_path)?, key_move)?;
+        let replay_database_url = key_move.replay_database_url.clone();
+        let shard_input = ShardInput { replay_database_url, ..target.clone() };
+        Self::create(&input.app_directory, &shard_input, history)
+    }
+
+    fn create(app_directory: &Path, input: &ShardInput, history: History) -> Result<Self> {
         let application = Application::load(app_directory, &history.tables)?;
         let mut changes_by_table = vec![ChangeStates::default(); history.tables.len()];
         let mut changes_by_value = HashMap::<_, HashMap<i64, ChangeStates>>::new();

@@ -6,13 +6,14 @@ use std::ops::RangeInclusive;
 
 use crate::database::Tuple;
 use crate::error::{CheckError, Result};
-use crate::history::{History, State, Table};
+use crate::history::{Change, History, State, Table};
 
 /// One transaction's advance of one write stream.
 pub(crate) struct Push {
     /// The first state that includes it.
     pub state: State,
     pub stream_id: String,
+    /// Empty if the transaction only took the stream over from another shard.
     pub sequences: RangeInclusive<u64>,
 }
 
@@ -47,7 +48,12 @@ impl Streams {
     pub fn load(history: &History) -> Result<Self> {
         let mut streams = Self::default();
         for (state, transaction) in (1..).zip(&history.transactions) {
-            for change in &transaction.changes {
+            let is_routing = |change: &Change| {
+                let table = &history.tables[change.table];
+                table.is_internal() && ["shard_keys", "shard_devices"].contains(&&*table.name)
+            };
+            let is_takeover = transaction.changes.iter().any(is_routing);
+            for change in transaction.changes.iter().filter(|change| !is_routing(change)) {
                 let table = &history.tables[change.table];
                 let Some(row) = change.new.as_ref().filter(|_| table.is_internal()) else {
                     continue;
@@ -66,7 +72,8 @@ impl Streams {
                     stream.regression.get_or_insert(state);
                 } else if sequence > stream.last_sequence {
                     stream.pushes.push(streams.pushes.len());
-                    let sequences = stream.last_sequence + 1..=sequence;
+                    let last_sequence = if is_takeover { sequence } else { stream.last_sequence };
+                    let sequences = last_sequence + 1..=sequence;
                     streams.pushes.push(Push { state, stream_id, sequences });
                     stream.last_sequence = sequence;
                 }
@@ -79,6 +86,6 @@ impl Streams {
     pub fn find_push(&self, stream_id: &str, sequence: u64) -> Option<usize> {
         let pushes = &self.by_id.get(stream_id)?.pushes;
         let count = pushes.partition_point(|&index| *self.pushes[index].sequences.end() < sequence);
-        pushes.get(count).copied()
+        pushes.get(count).copied().filter(|&index| self.pushes[index].sequences.contains(&sequence))
     }
 }

@@ -11,14 +11,17 @@ use serde::{Deserialize, Serialize};
 use crate::random::create_random;
 use crate::script::Simulation;
 use crate::sql::Connection;
-use crate::workload::{Arrival, Distribution, SMALL_FLEET_SIZE, Workload};
+use crate::workload::{Arrival, Distribution, KeyMove, SMALL_FLEET_SIZE, Workload};
 
 const FULL_DEVICE_COUNT_MIN: u32 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DevicePlan {
     pub index: u32,
+    /// At the start of the run.
     pub shard: u32,
+    /// The shard to which the workload moves its key.
+    pub target_shard: Option<u32>,
     /// The device's row of `simulation.toml`'s `devices`.
     pub variables: JsonObject,
     /// When its link returns, from the start of the window; `None` if it stays online.
@@ -39,6 +42,11 @@ impl DevicePlan {
                 Some((name.strip_prefix("auth_")?.to_owned(), value.clone()))
             })
             .collect()
+    }
+
+    pub fn get_shard_key(&self, claim: &str) -> Result<String> {
+        let value = self.get_claims().remove(claim).with_context(|| format!("no claim {claim}"))?;
+        Ok(value.as_str().map_or_else(|| value.to_string(), str::to_owned))
     }
 }
 
@@ -71,7 +79,18 @@ pub async fn load_fleet(
         "`devices` of simulation.toml returns {} rows, but dataset.devices = {device_count}",
         device_count - missing_count
     );
-    Ok(plan_fleet(workload, simulation.group_claim.as_deref(), shard_rows))
+    let mut fleet = plan_fleet(workload, simulation.group_claim.as_deref(), shard_rows);
+    if let Some(KeyMove { key, shard, .. }) = &workload.key_move {
+        let claim = simulation.shard_claim.as_ref().context("key_move needs a shard_claim")?;
+        for device in fleet.iter_mut().filter(|device| device.shard != *shard) {
+            device.target_shard = (device.get_shard_key(claim)? == *key).then_some(*shard);
+        }
+        ensure!(
+            fleet.iter().any(|device| device.target_shard.is_some()),
+            "no device outside key_move.shard = {shard} has key_move.key = {key:?}"
+        );
+    }
+    Ok(fleet)
 }
 
 /// The outage takes the first devices of each shard, up to the end of a `group_claim` value.
@@ -92,6 +111,7 @@ fn plan_fleet(
         let plans = (fleet.len() as u32..).zip(rows).map(|(index, variables)| DevicePlan {
             index,
             shard,
+            target_shard: None,
             variables,
             arrival_s: None,
             is_new: false,

@@ -53,6 +53,8 @@ enum Command {
     #[command(hide = true)]
     Dispatcher(roles::DispatcherArguments),
     #[command(hide = true)]
+    Mover(roles::MoverArguments),
+    #[command(hide = true)]
     DeviceProcess { config: PathBuf },
 }
 
@@ -118,6 +120,7 @@ async fn run_to_completion(command: Command) -> Result<()> {
         Command::Seed(arguments) => run::run_seed(arguments).await,
         Command::Devices(arguments) => roles::run_device_host(arguments).await,
         Command::Dispatcher(arguments) => roles::run_dispatcher(arguments).await,
+        Command::Mover(arguments) => roles::run_mover(arguments).await,
         Command::Node(_) | Command::DeviceProcess { .. } => {
             unreachable!("run_command handles {command:?}")
         }

@@ -78,6 +78,11 @@ pub enum Metric {
     },
     Finished(Finished),
     TableRows(BTreeMap<String, u64>),
+    /// The move of the workload's key has begun another step.
+    MoveStep {
+        time_us: u64,
+        description: String,
+    },
     Fault {
         time_us: u64,
         description: String,

@@ -1,5 +1,6 @@
 //! The workload file: the size of a run, its traffic and its faults.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use crate::link::Network;
 pub const SMALL_FLEET_SIZE: u32 = 1_000;
 /// The limit of PostgreSQL's `commit_delay`.
 const FLUSH_MS_MAX: f64 = 100.0;
+const MOVE_STEPS: [&str; 4] = ["copying", "comparing", "compared", "switched"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkloadArguments {
@@ -49,6 +51,7 @@ pub struct Workload {
     pub check: Check,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    pub key_move: Option<KeyMove>,
     /// An entry of `[set_changes]` in `simulation.toml`, which happens at the start of the window.
     pub set_change: Option<String>,
 }
@@ -86,7 +89,7 @@ pub struct Server {
     /// The `[limits]` table of each node's configuration.
     pub limits: toml::Table,
     /// Overrides settings of the PostgreSQL servers.
-    pub database_settings: std::collections::BTreeMap<String, String>,
+    pub database_settings: BTreeMap<String, String>,
 }
 
 impl Default for Server {
@@ -188,6 +191,18 @@ pub struct Check {
     pub measures_changes: bool,
     /// Sampled devices log the rows of a large set that has at most this many.
     pub set_row_count_max: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyMove {
+    /// A value of the application's `shard_claim`.
+    pub key: String,
+    /// The target.
+    pub shard: u32,
+    /// By step of the move: the time until which it pauses there, from the start of the window.
+    #[serde(default)]
+    pub pause_until_s: BTreeMap<String, f64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -314,6 +329,8 @@ pub enum Target {
     DatabaseStandby,
     Devices,
     Table,
+    /// The process that runs the workload's `key_move`.
+    Mover,
 }
 
 impl Target {
@@ -392,7 +409,19 @@ impl Workload {
             self.dataset.seeded_shards.is_none_or(|seeded_count| seeded_count >= shards),
             "dataset.seeded_shards must be at least server.shards"
         );
+        if let Some(key_move) = &self.key_move {
+            ensure!(key_move.shard < shards, "key_move.shard must be below server.shards");
+            ensure!(
+                key_move.pause_until_s.keys().all(|step| MOVE_STEPS.contains(&step.as_str())),
+                "the keys of key_move.pause_until_s must be among {MOVE_STEPS:?}"
+            );
+        }
         for (index, fault) in self.faults.iter().enumerate() {
+            ensure!(
+                fault.target != Target::Mover
+                    || fault.action == Action::Kill && self.key_move.is_some(),
+                "faults.{index} needs action = \"kill\" and [key_move] if target = \"mover\""
+            );
             ensure!(fault.shard < shards, "faults.{index}.shard must be below server.shards");
             fault.validate_slowdown(&format!("faults.{index}"))?;
             ensure!(
@@ -463,7 +492,8 @@ impl Workload {
     /// The time from the start of the window until the writers stop.
     pub fn get_writing_duration(&self) -> Duration {
         let fault_ends = self.faults.iter().map(|fault| fault.at_s + fault.duration_s);
-        let end_s = fault_ends.fold(self.outage.reconnect_window_s, f64::max);
+        let pause_ends = self.key_move.iter().flat_map(|own| own.pause_until_s.values().copied());
+        let end_s = fault_ends.chain(pause_ends).fold(self.outage.reconnect_window_s, f64::max);
         Duration::from_secs_f64(end_s.max(self.dispatcher.open_transaction_s) + self.outage.tail_s)
     }
 

@@ -313,7 +313,7 @@ impl Reader<'_> {
         watermark: LocalId,
         ids: Vec<SubscriptionId>,
     ) {
-        let state = self.shard.history.get_state(position.lsn);
+        let state = self.shard.history.get_state(position);
         if let Some(problem) = self.store.find_watermark_problem(Position { state, watermark }) {
             let message = format!("the checkpoint at {position:?} {problem}");
             self.add_violation(Rule::Watermark, message);

@@ -12,11 +12,11 @@ impl Reader<'_> {
     /// Returns `None` for a result without a membership.
     pub(super) fn create_snapshot(&self, subscription: &Subscription) -> Option<Snapshot> {
         let result = subscription.last_result.as_ref()?;
-        let lsn = result.position?.lsn;
+        let position = result.position?;
         Some(Snapshot {
             view: subscription.view.clone(),
-            lsn,
-            state: self.shard.history.get_state(lsn),
+            lsn: position.lsn,
+            state: self.shard.history.get_state(position),
             watermark: result.watermark,
             is_complete: result.is_complete,
             has_more_rows: result.has_more_rows,

@@ -1,6 +1,7 @@
 //! The transactions that a shard committed during a run, in commit order. The file has JSON lines:
 //! a header, then one line per transaction.
 
+mod key_move;
 mod pgoutput;
 mod recorder;
 
@@ -10,6 +11,7 @@ use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::Path;
 
+use key_move::Switch;
 pub use recorder::{
     NAME as RECORDING_NAME, copy_recording_to_standbys, save_history, start_recording,
 };
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::database::{Tuple, quote_identifier};
 use crate::error::{CheckError, Result};
+use crate::log::Position;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -29,14 +32,14 @@ struct Header {
     tables: Vec<Table>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Table {
     pub schema: String,
     pub name: String,
     pub columns: Vec<Column>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Column {
     pub name: String,
     pub is_key: bool,
@@ -68,12 +71,13 @@ pub(crate) struct Change {
 /// The rows of one table that differ between two states, each in the earlier and in the later one.
 pub(crate) type TableDifference<'a> = Vec<[Option<&'a Tuple>; 2]>;
 
-/// Invariant: the transactions ascend by `lsn`.
+/// Invariant: the transactions ascend by `lsn`, on each side of `switch`.
 pub(crate) struct History {
     pub tables: Vec<Table>,
     pub transactions: Vec<Transaction>,
     /// For each transaction, the latest commit time up to it. Commit times are not in WAL order.
     latest_times_us: Vec<u64>,
+    switch: Option<Switch>,
 }
 
 impl Table {
@@ -117,12 +121,15 @@ impl History {
         let transactions = lines.map(|line| {
             serde_json::from_str(&line.map_err(CheckError::for_file(path))?).map_err(create_error)
         });
-        let transactions: Vec<Transaction> = transactions.collect::<Result<_>>()?;
+        Ok(Self::new(header.tables, transactions.collect::<Result<_>>()?))
+    }
+
+    fn new(tables: Vec<Table>, transactions: Vec<Transaction>) -> Self {
         let latest_times_us = transactions.iter().scan(0, |latest_us, transaction| {
             *latest_us = transaction.time_us.max(*latest_us);
             Some(*latest_us)
         });
-        Ok(Self { tables: header.tables, latest_times_us: latest_times_us.collect(), transactions })
+        Self { tables, latest_times_us: latest_times_us.collect(), transactions, switch: None }
     }
 
     /// The last state all of whose transactions were committed before `time_us`.
@@ -130,8 +137,16 @@ impl History {
         self.latest_times_us.partition_point(|&latest_us| latest_us < time_us)
     }
 
-    pub fn get_state(&self, lsn: u64) -> State {
-        self.transactions.partition_point(|transaction| transaction.lsn <= lsn)
+    /// A position on the target of a move from before it had the key is state 0.
+    pub fn get_state(&self, Position { epoch, lsn }: Position) -> State {
+        let count_transactions = |all: &[Transaction]| all.partition_point(|own| own.lsn <= lsn);
+        let Some(switch) = &self.switch else { return count_transactions(&self.transactions) };
+        let (source, target) = self.transactions.split_at(switch.state);
+        match count_transactions(target) {
+            _ if !switch.target_epochs.contains(&epoch) => count_transactions(source),
+            0 => 0,
+            count => switch.state + count,
+        }
     }
 
     pub fn get_changes(&self, states: Range<State>) -> impl Iterator<Item = &Change> {

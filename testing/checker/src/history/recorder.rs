@@ -40,7 +40,7 @@ const TABLES_SQL: &str = "
     LEFT JOIN pg_attrdef AS d ON (d.adrelid, d.adnum) = (c.oid, a.attnum)
     WHERE c.relkind IN ('r', 'p') AND c.relpersistence = 'p' AND NOT c.relispartition
       AND n.nspname NOT IN ('pg_catalog', 'information_schema')
-      AND (n.nspname <> 'muster' OR c.relname IN ('write_streams', 'rejections'))
+      AND (n.nspname <> 'muster' OR c.relname IN ('write_streams', 'rejections', 'shard_keys', 'shard_devices'))
     GROUP BY 1, 2, 3 ORDER BY 1, 2";
 
 /// Begins the history. Call it after the catalog is deployed and before the first write.

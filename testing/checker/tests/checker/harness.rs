@@ -7,7 +7,7 @@ use muster_checker::log::{
     Event, FORMAT_VERSION, JsonObject, Position, Record, ResultDigest, Row, RowDelta, ShownResult,
     Start, Status, StoreOrigin, get_log_path, get_time_us, hash_row,
 };
-use muster_checker::{CheckInput, CheckReport, Rule, ShardInput, Violation};
+use muster_checker::{CheckInput, CheckReport, KeyMoveInput, Rule, ShardInput, Violation};
 use muster_cluster::TestDatabase;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -22,7 +22,8 @@ const SCHEMA_SQL: &str = "
     CREATE SCHEMA muster;
     CREATE TABLE muster.write_streams (subject text, stream_id uuid PRIMARY KEY, sequence bigint);
     CREATE TABLE muster.rejections (
-        LIKE muster.write_streams, code text, PRIMARY KEY (stream_id, sequence))";
+        LIKE muster.write_streams, code text, PRIMARY KEY (stream_id, sequence));
+    CREATE TABLE muster.shard_keys (shard_key text PRIMARY KEY)";
 const QUERIES_SQL: &str = "-- name: my_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id;
 -- name: my_stocked_items
@@ -74,6 +75,8 @@ pub struct Run {
     /// The time of the next record is this much after the host's.
     pub clock_offset_s: u64,
     database: TestDatabase,
+    /// The database from which the device's key has moved to `database`.
+    pub source_database: Option<TestDatabase>,
     directory: TempDir,
     /// By subscription: the last results of the others.
     other_results: BTreeMap<u32, ShownResult>,
@@ -126,6 +129,7 @@ impl Run {
             result,
             clock_offset_s: 0,
             database,
+            source_database: None,
             directory,
             other_results: BTreeMap::new(),
             write_count: 0,
@@ -204,12 +208,25 @@ impl Run {
         ));
     }
 
+    /// Continues on a new database, to which `copy_sql` gives the changed rows, and which takes the
+    /// stream over at `sequence`.
+    pub async fn move_key(&mut self, copy_sql: &str, sequence: u64) {
+        self.source_database = Some(std::mem::replace(&mut self.database, start_database()));
+        muster_checker::start_recording(&self.database.get_url()).await.unwrap();
+        self.run_sql(copy_sql);
+        self.run_sql(&format!(
+            "INSERT INTO muster.shard_keys VALUES ('7');
+             INSERT INTO muster.write_streams VALUES ('7', '{STREAM_ID}', {sequence})"
+        ));
+    }
+
     pub fn log_rejection(&self, local_id: u64) {
         self.log(Event::Rejection { local_id, code: "no_row".into(), reason: String::new() });
     }
 
     pub fn log_checkpoint(&mut self, watermark: u64) {
-        let position = Position { epoch: 1, lsn: self.lsn };
+        let position =
+            Position { epoch: 1 + u64::from(self.source_database.is_some()), lsn: self.lsn };
         (self.result.position, self.result.watermark) = (Some(position), watermark);
         self.log(Event::Checkpoint {
             position,
@@ -253,19 +270,36 @@ impl Run {
     pub async fn check(self) -> CheckReport {
         let delta = self.is_sampled.then(RowDelta::default);
         self.log(Event::Final(vec![ShownResult { delta, ..self.result.clone() }]));
-        let (path, replay_database) = (self.directory.path(), start_database());
-        let shard = ShardInput {
-            database_url: self.database.get_url(),
-            replay_database_url: replay_database.get_url(),
-            copy_byte_count_max: 1 << 30,
-            history_path: path.join("history.jsonl"),
+        let (path, mut replay_databases) = (self.directory.path(), Vec::new());
+        let mut start_replay = || {
+            replay_databases.push(start_database());
+            replay_databases[replay_databases.len() - 1].get_url()
         };
-        muster_checker::save_history(&shard.database_url, &shard.history_path).await.unwrap();
+        let mut shards = Vec::new();
+        for database in self.source_database.iter().chain([&self.database]) {
+            let shard = ShardInput {
+                database_url: database.get_url(),
+                replay_database_url: start_replay(),
+                copy_byte_count_max: 1 << 30,
+                history_path: path.join(format!("history-{}.jsonl", shards.len())),
+            };
+            muster_checker::save_history(&shard.database_url, &shard.history_path).await.unwrap();
+            shards.push(Some(shard));
+        }
+        let key_move = self.source_database.as_ref().map(|_| KeyMoveInput {
+            key: "7".into(),
+            devices: [0].into(),
+            source: 0,
+            target: 1,
+            target_epochs: vec![2],
+            replay_database_url: start_replay(),
+        });
         let (app_directory, log_directories) = (path.to_owned(), vec![path.to_owned()]);
         let input = CheckInput {
             app_directory,
             log_directories,
-            shards: vec![Some(shard)],
+            shards,
+            key_move,
             part: muster_checker::Part::WHOLE,
         };
         muster_checker::check(&input).await.unwrap()

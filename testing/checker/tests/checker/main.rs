@@ -1,6 +1,7 @@
 //! Checks scripted logs and transactions, each with one defect, against real PostgreSQL servers.
 
 mod harness;
+mod key_move;
 mod screen;
 
 use harness::Run;

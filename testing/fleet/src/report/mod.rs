@@ -78,7 +78,9 @@ pub struct Report {
     device_host_cpu_fraction: f64,
     is_timing_valid: bool,
     dispatcher: DispatcherCounts,
-    faults: Vec<InjectedFault>,
+    faults: Vec<TimedEvent>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    move_steps: Vec<TimedEvent>,
     table_rows: BTreeMap<String, u64>,
     violation_examples: Vec<Violation>,
     unsettled_examples: Vec<String>,
@@ -125,7 +127,7 @@ struct DispatcherCounts {
 }
 
 #[derive(Debug, Serialize)]
-struct InjectedFault {
+struct TimedEvent {
     at_s: f64,
     description: String,
 }
@@ -147,6 +149,7 @@ struct Collected<'a> {
     mutations: Mutations,
     dispatcher: DispatcherCounts,
     faults: Vec<(u64, &'a String)>,
+    move_steps: Vec<(u64, &'a String)>,
     table_rows: BTreeMap<String, u64>,
 }
 
@@ -187,6 +190,9 @@ impl<'a> Collected<'a> {
                 self.dispatcher.failures += failure_count;
             }
             Metric::Fault { time_us, description } => self.faults.push((*time_us, description)),
+            Metric::MoveStep { time_us, description } => {
+                self.move_steps.push((*time_us, description))
+            }
             Metric::TableRows(counts) => {
                 counts.iter().for_each(|(name, count)| {
                     *self.table_rows.entry(name.clone()).or_default() += count
@@ -306,6 +312,15 @@ impl Report {
             collected.measure_settling(devices, false)
         };
 
+        let list_events = |events: &[(u64, &String)]| {
+            let mut events = Vec::from_iter(events.iter().map(|&(time_us, text)| TimedEvent {
+                at_s: round(to_seconds(time_us)),
+                description: text.clone(),
+            }));
+            events.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
+            events
+        };
+
         let mut report = Self {
             failures: Vec::new(),
             devices: device_count,
@@ -374,12 +389,8 @@ impl Report {
             device_host_cores: core_count,
             device_host_cpu_fraction: round(device_cpu_fraction),
             is_timing_valid: device_cpu_fraction <= DEVICE_CPU_FRACTION_MAX,
-            faults: (collected.faults.iter())
-                .map(|&(time_us, text)| InjectedFault {
-                    at_s: round(to_seconds(time_us)),
-                    description: text.clone(),
-                })
-                .collect(),
+            faults: list_events(&collected.faults),
+            move_steps: list_events(&collected.move_steps),
             violation_examples: check.examples,
             unsettled_examples: unsettled.into_iter().take(EXAMPLE_COUNT_MAX).collect(),
             workload: workload.clone(),
@@ -404,6 +415,10 @@ impl Report {
         }
         if self.set_change.as_ref().is_some_and(|change| !change.has_settled()) {
             failures.push("the set change did not reach every device".to_owned());
+        }
+        let has_moved = self.move_steps.iter().any(|step| step.description.starts_with("finished"));
+        if self.workload.key_move.is_some() && !has_moved {
+            failures.push("the move of the key did not finish".to_owned());
         }
         let Mutations { pushed, rejected, in_backlogs, .. } = self.mutations;
         let fraction = self.workload.backlog.conflict_fraction;

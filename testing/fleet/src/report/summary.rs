@@ -61,8 +61,10 @@ impl Report {
                 mutations.pushed, mutations.applied, mutations.rejected, self.mutations_per_s,
             ),
         )?;
-        for fault in &self.faults {
-            write_line("Fault", format!("at {:.1} s: {}", fault.at_s, fault.description))?;
+        for (label, events) in [("Fault", &self.faults), ("Move", &self.move_steps)] {
+            for event in events {
+                write_line(label, format!("at {:.1} s: {}", event.at_s, event.description))?;
+            }
         }
         write_line("Lists settled", self.lists_settle_ms.to_string())?;
         write_line("All settled", self.all_settle_ms.to_string())?;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,7 +28,7 @@ use crate::script::{
     Activity, Generator, GeneratorState, Request, Script, Simulation, Step, choose_activity,
 };
 use crate::sql::Connection;
-use crate::workload::Workload;
+use crate::workload::{KeyMove, Workload};
 
 const CONNECTION_COUNT: usize = 16;
 /// A live transaction that takes longer is abandoned, because its server may be paused or cut off.
@@ -74,6 +74,8 @@ struct Dispatcher {
     metrics: MetricsWriter,
     transaction_count: AtomicU64,
     failure_count: AtomicU64,
+    /// The target of the workload's move serves the key.
+    has_key_moved: AtomicBool,
 }
 
 struct Transaction<'a> {
@@ -126,6 +128,7 @@ pub async fn run_dispatcher(arguments: DispatcherArguments) -> Result<()> {
         metrics: MetricsWriter::create(&role.output_directory, "dispatcher")?,
         transaction_count: AtomicU64::new(0),
         failure_count: AtomicU64::new(0),
+        has_key_moved: AtomicBool::new(false),
         shard,
         workload,
         simulation,
@@ -340,7 +343,9 @@ impl Dispatcher {
         transaction: Transaction<'_>,
         state: &mut GeneratorState,
     ) -> Result<Option<bool>> {
-        let shard = transaction.device.shard as usize;
+        let device = transaction.device;
+        let target_shard = device.target_shard.filter(|_| self.has_key_moved.load(Relaxed));
+        let shard = target_shard.unwrap_or(device.shard) as usize;
         let get_pool = || self.connections[shard].lock().expect("no holder panics");
         let attempt = async {
             let idle = get_pool().pop();
@@ -357,6 +362,10 @@ impl Dispatcher {
                     Ok(Some(has_changed))
                 }
                 Err(error) if is_transient(&error) => Ok(None),
+                Err(error) if device.target_shard.is_some() && is_refused_by_move(&error) => {
+                    self.has_key_moved.fetch_or(self.is_key_on_target().await, Relaxed);
+                    Ok(None)
+                }
                 Err(error) => Err(error),
             }
         };
@@ -371,6 +380,16 @@ impl Dispatcher {
             }
         };
         Ok(outcome)
+    }
+
+    /// False if the target's database cannot be asked.
+    async fn is_key_on_target(&self) -> bool {
+        const SQL: &str = "SELECT FROM muster.shard_keys WHERE shard_key = $1 AND NOT is_fenced";
+        let Some(KeyMove { key, shard, .. }) = &self.workload.key_move else { return false };
+        let Ok(target) = Connection::open(&self.database_urls[*shard as usize]).await else {
+            return false;
+        };
+        target.client.execute(SQL, &[key]).await.is_ok_and(|row_count| row_count > 0)
     }
 
     async fn run_steps(
@@ -443,6 +462,11 @@ impl Dispatcher {
         outcome?;
         Ok(row_count > 0)
     }
+}
+
+fn is_refused_by_move(error: &anyhow::Error) -> bool {
+    let error = error.downcast_ref::<tokio_postgres::Error>();
+    error.is_some_and(|error| error.code() == Some(&SqlState::OBJECT_IN_USE))
 }
 
 /// A lost connection, a deadlock, a shutdown or a deposed primary, and not a mistake in the SQL.

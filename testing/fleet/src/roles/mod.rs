@@ -4,6 +4,7 @@
 mod device_host;
 mod device_process;
 mod dispatcher;
+mod mover;
 mod node;
 
 use std::ffi::OsString;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 pub use device_host::*;
 pub use device_process::*;
 pub use dispatcher::*;
+pub use mover::*;
 use muster_plan::Catalog;
 pub use node::*;
 use serde::{Deserialize, Serialize};

@@ -15,7 +15,9 @@ use nix::sys::statvfs::statvfs;
 
 use super::database::Database;
 use super::member::start_member;
+use super::shards::describe_move;
 use super::{Machine, print_progress};
+use crate::fleet::DevicePlan;
 use crate::metrics::{Metric, read_metrics};
 use crate::report::Report;
 use crate::roles::MEMORY_DIRECTORY;
@@ -35,10 +37,14 @@ fn get_history_path(directory: &Path, shard: u32) -> PathBuf {
 
 impl Machine {
     /// Returns the reasons why the run failed, on every machine.
-    pub async fn check_run(&self, database_urls: &[String]) -> Result<Vec<String>> {
+    pub async fn check_run(
+        &self,
+        fleet: &[DevicePlan],
+        database_urls: &[String],
+    ) -> Result<Vec<String>> {
         print_progress("checking the logs");
         let (metrics, part) =
-            tokio::try_join!(self.collect_metrics(), self.check_part(database_urls))?;
+            tokio::try_join!(self.collect_metrics(), self.check_part(fleet, database_urls))?;
         let parts = self.exchange.gather_lists("check", part).await?;
         if self.index > 0 {
             return self.exchange.fetch_value(0, "failures").await;
@@ -77,7 +83,11 @@ impl Machine {
     }
 
     /// Returns `None` unless this machine is a checker.
-    async fn check_part(&self, database_urls: &[String]) -> Result<Option<CheckReport>> {
+    async fn check_part(
+        &self,
+        fleet: &[DevicePlan],
+        database_urls: &[String],
+    ) -> Result<Option<CheckReport>> {
         let Some(index) = self.get_checker_index() else {
             if self.get_roles().device_host.is_some() {
                 self.publish_logs().await?;
@@ -86,8 +96,14 @@ impl Machine {
         };
         let own_shards = self.get_roles().shards.clone();
         let directory = TemporaryDirectory::create_in(self.get_replay_parent())?;
-        let replays =
-            own_shards.clone().map(|shard| self.start_replay(shard, directory.get_path()));
+        let mut key_move = match &self.workload.key_move {
+            Some(key_move) => Some(describe_move(key_move, fleet, database_urls).await?),
+            None => None,
+        };
+        let seeds = own_shards.clone().chain(key_move.as_ref().map(|own| own.source));
+        let replays = seeds.enumerate().map(|(index, shard)| {
+            self.start_replay(shard, directory.get_path().join(format!("replay-{index}")))
+        });
         let replays = try_join_all(replays);
         let (replays, log_directories) =
             tokio::try_join!(replays, self.collect_logs(database_urls))?;
@@ -104,10 +120,13 @@ impl Machine {
                 history_path: get_history_path(&log_directories[0], shard),
             });
         }
+        if let Some(key_move) = &mut key_move {
+            key_move.replay_database_url = replays[replays.len() - 1].0.clone();
+        }
         print_progress("replaying the history");
         let part = Part { index, count: self.count_checkers() };
         let app_directory = self.app_directory.clone();
-        let input = CheckInput { app_directory, log_directories, shards, part };
+        let input = CheckInput { app_directory, log_directories, shards, key_move, part };
         Ok(Some(muster_checker::check(&input).await?))
     }
 
@@ -144,8 +163,7 @@ impl Machine {
     }
 
     /// Returns the URL of a new copy of the seed, and its server, which stops on drop.
-    async fn start_replay(&self, shard: u32, parent: &Path) -> Result<(String, Box<dyn Any>)> {
-        let directory = parent.join(format!("replay-{shard}"));
+    async fn start_replay(&self, shard: u32, directory: PathBuf) -> Result<(String, Box<dyn Any>)> {
         let settings = REPLAY_SETTINGS.map(|(name, value)| (name.into(), value.into())).into();
         if self.plan.has_separate_servers() {
             let port = PortReservation::reserve()?;

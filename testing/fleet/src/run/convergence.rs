@@ -75,7 +75,11 @@ impl<'a> ConvergenceProbe<'a> {
                     );
                 }
                 shown.push((
-                    (device.shard, summary.query.clone(), parameters),
+                    (
+                        device.target_shard.unwrap_or(device.shard),
+                        summary.query.clone(),
+                        parameters,
+                    ),
                     summary.unordered_digest,
                 ));
             }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use muster_checker::log::get_time_us;
 use muster_cluster::{ClusterOptions, DatabaseCluster, Failover, SeedOptions, SeededDatabase};
 use muster_plan::quote_identifier;
+use muster_server::{LAYOUT_FILE, create_layout_sql};
 use tokio::task::spawn_blocking;
 
 use super::blocking::Blocking;
@@ -167,6 +168,11 @@ pub async fn deploy_application(
     Simulation::load(app_directory)?.validate(&catalog)?;
     metrics.append(&Metric::TableRows(count_table_rows(&client).await?))?;
     muster_postgres::deploy_catalog(&mut client, &catalog).await?;
+    if workload.key_move.is_some() {
+        let layout = std::fs::read_to_string(app_directory.join(LAYOUT_FILE))
+            .with_context(|| format!("key_move needs the application's {LAYOUT_FILE}"))?;
+        client.batch_execute(&create_layout_sql(&layout)?).await?;
+    }
     if workload.server.ignores_shared_transactions {
         client.batch_execute("UPDATE muster.mutations SET shared_functions = '[]'").await?;
     }

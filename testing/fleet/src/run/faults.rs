@@ -96,6 +96,7 @@ impl<'a> Injection<'a> {
                 self.record(&format!("{:.0}% of the devices", 100.0 * self.fault.fraction))
             }
             Target::Table => self.lock_table().await,
+            Target::Mover => self.record("the mover"),
             _ if self.machine.plan.has_separate_servers() => self.replace_primary().await,
             _ => match self.servers.find_database(self.fault.shard) {
                 Some(database) => self.fail_database(database).await,

@@ -144,7 +144,7 @@ impl Machine {
         self.run_fleet(&servers, &fleet, catalog, &node_urls).await?;
         servers.stop_nodes().await?;
         self.exchange.wait_at_barrier("nodes stopped").await?;
-        self.check_run(&servers.database_urls).await
+        self.check_run(&fleet, &servers.database_urls).await
     }
 
     async fn share_credentials(&self) -> Result<()> {
@@ -162,7 +162,7 @@ impl Machine {
     }
 
     /// The arguments that every child process needs.
-    fn list_role_arguments(&self, role: &str) -> Vec<String> {
+    pub fn list_role_arguments(&self, role: &str) -> Vec<String> {
         let output_directory = format!("--output-directory={}", self.output_directory.display());
         [vec![role.to_owned(), output_directory], self.options.workload.to_arguments()].concat()
     }

@@ -185,7 +185,8 @@ impl Phases<'_> {
             |state: &RunState| state.has_dispatcher_stopped && state.idle.len() == device_count;
         let converge = async {
             let wait = self.wait_until(is_quiet, describe).map(Ok);
-            tokio::try_join!(inject_faults(self.machine, self.servers, start_us), wait)?;
+            let key_move = self.machine.move_key(&self.servers.database_urls, start_us);
+            tokio::try_join!(inject_faults(self.machine, self.servers, start_us), key_move, wait)?;
             exchange.wait_at_barrier("quiet").await?;
             self.machine.run_database_step("probed", self.wait_for_convergence(probe)).await?;
             if self.fleet.iter().any(|plan| !plan.is_full) {

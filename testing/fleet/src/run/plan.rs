@@ -126,6 +126,7 @@ impl Plan {
             !self.has_separate_servers() || workload.server.standby_round_trip_ms == 0.0,
             "server.standby_round_trip_ms needs all database_servers on one machine"
         );
+        ensure!(workload.key_move.is_none(), "key_move needs all shards on one machine: use `run`");
         let mut failed_shards = std::collections::HashSet::new();
         for (index, fault) in workload.faults.iter().enumerate() {
             ensure!(
