@@ -57,6 +57,20 @@ The pause has no step that depends on the key's rows. It grows with the key's de
 A batch of 250 records for `muster devices` took 3 to 15 ms in the database, with a median of 5 ms in 12 batches. At 333 connections a second that
 is under 1% of a core. No storm was timed with and without it.
 
+## Checking a move
+
+| Option | Verdict |
+|---|---|
+| Merge both shards' histories, over a seed with all rows | Not built. Nothing in the WAL tells the mover's transactions from the application's. |
+| Interleave the target's later transactions with the source's, by time | Not built. A position then maps to a range of states. Its lowest breaks `Progress`, and its highest breaks `Freshness` after a failover. |
+| The source up to its fence, then the target | It would pass a write that the source accepts after the fence, which is the loss that the fence prevents. |
+| All of the source, then the target from the switch | Chosen. It costs a third replay database. The source's later transactions concern other keys, unless the fence is broken. |
+
+A push can hold the writes of several keys, so pushes are still checked in each shard's own history. A takeover changes `muster.write_streams` as a push
+does. The history now has the routing tables, by which the checker tells the two apart.
+
+The move of a small key takes 5 s, and a failover can take longer, so faults at fixed times would miss its steps. The mover therefore pauses in each step until just before that step's fault.
+
 ## Wrong guesses
 
 - **A role's problems would show before the triggers exist.** The first read of the source came after them, and a policy or a key of the wrong type
@@ -65,8 +79,7 @@ is under 1% of a core. No storm was timed with and without it.
 
 ## Not done
 
-- The simulator cannot move a key, so no move has run in a storm or under the checker. A device's plan, the dispatcher and the checker each assume one
-  shard for a device. The checker would have to map a position's epoch to its shard, and start the target's history at the switch.
+- The checker follows one move per run, on one machine. It holds the target's history in memory with every copied row, so it cannot check a key of 15 million.
 - A key of 15 million rows has not been moved. At the rate above it takes about 20 minutes. Ranges run one after another, and could run side by side in one exported snapshot.
 - A device reports no SDK version, so `muster devices` shows the protocol's.
 - A new device's first write needs every shard. A directory by a hash of the device's id would reduce that to two.
