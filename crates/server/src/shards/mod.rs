@@ -4,6 +4,7 @@ mod keys;
 mod layout;
 mod moves;
 mod ownership;
+mod takeovers;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -22,6 +23,7 @@ use uuid::Uuid;
 pub use self::keys::{ShardKey, assign_shard_key, fence_shard_key, list_shard_keys};
 pub use self::layout::{LAYOUT_FILE, create_layout_sql};
 pub use self::moves::{MoveOptions, cancel_key_move, move_shard_key, purge_shard_key};
+use self::takeovers::TakeoverQueue;
 use crate::ServerError;
 use crate::connections::session::{SessionTable, lock};
 use crate::control::{ControlConnection, Durability};
@@ -133,6 +135,7 @@ pub(crate) struct Shards {
     takeovers: Mutex<HashMap<(String, Uuid), i64>>,
     /// The own shard's epoch when `takeovers` was last read for a device that waited.
     takeovers_epoch: tokio::sync::Mutex<Option<i64>>,
+    takeover_queue: TakeoverQueue,
     /// When the change stream last had the fence of a key.
     fenced_at: Mutex<Option<Instant>>,
     fence: Notify,
@@ -147,14 +150,15 @@ impl Shards {
             others: others.collect(),
             takeovers: Mutex::default(),
             takeovers_epoch: None.into(),
+            takeover_queue: TakeoverQueue::default(),
             fenced_at: None.into(),
             fence: Notify::new(),
         }
     }
 
-    /// Polls each shard by itself, so that one that is down delays no other.
+    /// Polls each shard by itself, so that one that is down delays no other, and runs the queued takeovers.
     pub async fn refresh_periodically(&self, sessions: &SessionTable) {
-        join_all(self.others.iter().chain([&self.own]).map(async |shard| {
+        let polls = join_all(self.others.iter().chain([&self.own]).map(async |shard| {
             let mut handled_restore_us = None;
             loop {
                 let fence = self.fence.notified();
@@ -179,8 +183,8 @@ impl Shards {
                 let interval = if is_switching { MOVE_POLL_INTERVAL } else { POLL_INTERVAL };
                 let _ = tokio::time::timeout(interval, fence).await;
             }
-        }))
-        .await;
+        }));
+        tokio::join!(polls, self.run_takeovers());
     }
 
     /// Makes this shard take over again the devices whose writes `restored` has decided. That finds

@@ -1,24 +1,24 @@
-//! Taking a device's write streams over from the other shards. A device that this shard owns needs no other.
+//! Whether this shard owns a device's write streams. A device that it owns needs no other shard.
 
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use muster_protocol::{ErrorCode, WireError};
 use tokio::time::timeout;
 use tokio_postgres::types::Type;
 use uuid::Uuid;
 
-use super::{GENERATION_SQL, Shard, Shards};
+use super::takeovers::Takeover;
+use super::{Shard, Shards};
 use crate::ServerError;
 use crate::connections::session::{Session, lock};
 use crate::error::{create_delayed_error, create_error};
 
 /// The longest wait for another shard whose answer a device can do without.
 const OTHER_SHARD_TIMEOUT: Duration = Duration::from_secs(1);
-const ATTEMPT_COUNT_MAX: usize = 3;
-/// A ballot's low bits are random, so that two attempts in one millisecond differ.
-const BALLOT_RANDOM_BITS: u32 = 20;
+/// The longest wait of a device with mutations for its takeover.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 const OWNERSHIP_SQL: &str = "
     SELECT (SELECT ballot FROM muster.shard_devices WHERE (subject, device_id, shard_key) = ($1, $2, $3) AND is_owned),
@@ -45,7 +45,7 @@ pub(crate) struct Ownership {
 
 impl Shards {
     /// Returns once this shard owns the device and has the verdicts of all its earlier mutations. A device
-    /// without mutations does not wait for a slow shard: its first push fails, and ends its session.
+    /// without mutations does not wait for a slow takeover. A push before its end fails, and ends the session.
     pub async fn acquire_device(&self, session: &Session) -> Result<Ownership, WireError> {
         let (token, device_id) = (session.token.load_full(), Uuid::from_bytes(session.device_id.0));
         let (subject, key) = (&*token.subject, session.shard_key.as_deref().unwrap_or_default());
@@ -54,13 +54,15 @@ impl Shards {
             if self.is_owner(subject, device_id, &ownership).await || !ownership.is_key_served {
                 return Ok(Some(ownership));
             }
-            let takeover = self.run_ballots(subject, device_id, key);
+            let takeover = Takeover { subject: subject.to_owned(), device_id, key: key.to_owned() };
             if session.streams.iter().any(|stream| stream.last_sequence > 0) {
-                if !takeover.await? {
+                let outcome = timeout(TAKEOVER_TIMEOUT, self.queue_takeover(takeover, true)).await;
+                if !outcome.or(Err(ServerError::DatabaseTimeout(TAKEOVER_TIMEOUT)))?? {
                     return Ok(None);
                 }
             } else if self.others.iter().all(|shard| shard.is_reachable.load(Ordering::Relaxed))
-                && let Ok(Ok(false)) = timeout(OTHER_SHARD_TIMEOUT, takeover).await
+                && let Ok(Ok(false)) =
+                    timeout(OTHER_SHARD_TIMEOUT, self.queue_takeover(takeover, false)).await
             {
                 return Ok(None);
             }
@@ -93,7 +95,13 @@ impl Shards {
         key: &str,
     ) -> Result<bool, ServerError> {
         Ok(self.read_ownership(subject, device_id, key).await?.ballot.is_some()
-            || self.run_ballots(subject, device_id, key).await?)
+            || self
+                .run_ballots(&[&Takeover {
+                    subject: subject.to_owned(),
+                    device_id,
+                    key: key.to_owned(),
+                }])
+                .await?[0])
     }
 
     async fn read_ownership(
@@ -149,70 +157,4 @@ impl Shards {
         *lock(&shard.takeovers_read_at) = row.get(0);
         Ok(())
     }
-
-    async fn run_ballots(
-        &self,
-        subject: &str,
-        device_id: Uuid,
-        key: &str,
-    ) -> Result<bool, ServerError> {
-        let mut highest_ballot = 0;
-        for _ in 0..ATTEMPT_COUNT_MAX {
-            let ballot = create_ballot(highest_ballot);
-            match self.run_ballot(subject, device_id, key, ballot).await? {
-                Some(highest) if highest == ballot => return Ok(true),
-                Some(highest) => highest_ballot = highest,
-                None => break,
-            }
-        }
-        Ok(false)
-    }
-
-    /// Asks the shards, because one may have been unreachable since this node started.
-    async fn has_later_assignment(&self, key: &str) -> Result<bool, ServerError> {
-        let parameters = [(&key as _, Type::TEXT)];
-        let shards = [&self.own].into_iter().chain(&self.others);
-        let results =
-            try_join_all(shards.map(|shard| shard.connection.query(GENERATION_SQL, &parameters)))
-                .await?;
-        let mut generations = results.iter().map(|rows| rows[0].get::<_, i64>(0));
-        let own_generation = generations.next();
-        Ok(generations.max() > own_generation)
-    }
-
-    /// Returns the highest ballot seen, or `None` if this shard does not serve `key`.
-    async fn run_ballot(
-        &self,
-        subject: &str,
-        device_id: Uuid,
-        key: &str,
-        ballot: i64,
-    ) -> Result<Option<i64>, ServerError> {
-        if self.has_later_assignment(key).await? {
-            return Ok(None);
-        }
-        let mut parameters = vec![
-            (&subject as _, Type::TEXT),
-            (&device_id as _, Type::UUID),
-            (&ballot as _, Type::INT8),
-        ];
-        let sql = "SELECT highest_ballot, verdicts FROM muster.release_device($1, $2, $3)";
-        let releases = self.others.iter().map(|shard| shard.connection.query(sql, &parameters));
-        let rows: Vec<_> = try_join_all(releases).await?.into_iter().flatten().collect();
-        let highest_ballot = rows.iter().map(|row| row.get(0)).max();
-        if highest_ballot > Some(ballot) {
-            return Ok(highest_ballot);
-        }
-        let verdicts: Vec<&str> = rows.iter().map(|row| row.get(1)).collect();
-        parameters.extend([(&key as _, Type::TEXT), (&verdicts as _, Type::TEXT_ARRAY)]);
-        let sql = "SELECT muster.acquire_device($1, $2, $3, $4, $5)";
-        Ok(self.own.connection.query(sql, &parameters).await?[0].get(0))
-    }
-}
-
-/// The clock only makes a first attempt likely to succeed; safety does not depend on it.
-fn create_ballot(highest_ballot: i64) -> i64 {
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
-    let round = now_ms.max((highest_ballot >> BALLOT_RANDOM_BITS) + 1);
-    round << BALLOT_RANDOM_BITS | rand::random_range(0..1 << BALLOT_RANDOM_BITS)
 }
