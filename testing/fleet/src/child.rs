@@ -42,6 +42,8 @@ pub struct ResultSummary {
     pub query: String,
     pub arguments: JsonObject,
     pub unordered_digest: u64,
+    /// Of its position.
+    pub epoch: Option<u64>,
 }
 
 impl Progress {

@@ -425,6 +425,7 @@ impl<'a> LoggedClient<'a> {
                 query: query.name.clone(),
                 arguments: query.arguments.clone(),
                 unordered_digest: query.get_digest()?.unordered,
+                epoch: query.subscription.get_result().position.map(|position| position.epoch),
             })
         };
         self.queries.iter().filter_map(summarize).collect()

@@ -13,6 +13,7 @@ use muster_plan::{Catalog, JsonObject, Value};
 use tokio::task::JoinSet;
 use tokio_postgres::types::{FromSql, Type};
 
+use super::shards::list_epochs;
 use crate::child::ResultSummary;
 use crate::fleet::DevicePlan;
 use crate::sql::Connection;
@@ -47,15 +48,23 @@ impl<'a> ConvergenceProbe<'a> {
         Self { oracle, fleet, expected_digests: HashMap::new() }
     }
 
-    /// Nothing may be writing. Returns the number of results that differ from a fresh query.
+    /// Nothing may be writing. Returns the number of results that differ from a fresh query, or
+    /// that a moved device still has from its old shard.
     pub async fn count_differences(
         &mut self,
         results: &HashMap<u32, Vec<ResultSummary>>,
     ) -> Result<usize> {
         let mut shown = Vec::new();
+        let target_epochs = match self.fleet.iter().find_map(|device| device.target_shard) {
+            Some(shard) => list_epochs(&self.oracle.database_urls[shard as usize]).await?,
+            None => Vec::new(),
+        };
+        let mut unmoved_count = 0;
         for (&device, summaries) in results {
             let device = &self.fleet[device as usize];
             for summary in summaries {
+                let is_from_target = summary.epoch.is_some_and(|own| target_epochs.contains(&own));
+                unmoved_count += usize::from(device.target_shard.is_some() && !is_from_target);
                 let plan = self
                     .oracle
                     .catalog
@@ -95,7 +104,8 @@ impl<'a> ConvergenceProbe<'a> {
         for digests in JoinSet::from_iter(tasks).join_all().await {
             self.expected_digests.extend(digests?);
         }
-        Ok(shown.iter().filter(|result| is_different(&self.expected_digests, result)).count())
+        let different = shown.iter().filter(|result| is_different(&self.expected_digests, result));
+        Ok(different.count() + unmoved_count)
     }
 }
 

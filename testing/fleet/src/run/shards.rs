@@ -65,22 +65,25 @@ impl Machine {
     }
 }
 
+pub async fn list_epochs(database_url: &str) -> Result<Vec<u64>> {
+    const SQL: &str = "SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs";
+    let rows = Connection::open(database_url).await?.client.query(SQL, &[]).await?;
+    Ok(rows.iter().map(|row| row.get::<_, i64>(0).cast_unsigned()).collect())
+}
+
 /// The checker's input for `key_move`, without its replay database.
 pub async fn describe_move(
     key_move: &KeyMove,
     fleet: &[DevicePlan],
     database_urls: &[String],
 ) -> Result<KeyMoveInput> {
-    const SQL: &str = "SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs";
-    let connection = Connection::open(&database_urls[key_move.shard as usize]).await?;
-    let epochs = connection.client.query(SQL, &[]).await?;
     let devices = || fleet.iter().filter(|device| device.target_shard.is_some());
     Ok(KeyMoveInput {
         key: key_move.key.clone(),
         devices: devices().map(|device| device.index).collect(),
         source: devices().next().context("no device has the moved key")?.shard,
         target: key_move.shard,
-        target_epochs: epochs.iter().map(|row| row.get::<_, i64>(0).cast_unsigned()).collect(),
+        target_epochs: list_epochs(&database_urls[key_move.shard as usize]).await?,
         replay_database_url: String::new(),
     })
 }

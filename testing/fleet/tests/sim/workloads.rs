@@ -105,13 +105,14 @@ fn storm_survives_the_loss_of_a_primary_and_of_a_node_on_two_shards() {
 /// Without the workload's failovers, which take most of its time.
 #[test]
 fn key_moves_during_a_storm_although_its_mover_is_killed() {
-    let options = "--set=outage.reconnect_window_s=6 --set=outage.tail_s=2 \
+    let options = "--set=dataset.rows=40000 --set=dataset.devices=12 --set=outage.dispatcher_writes=200 \
+                   --set=outage.reconnect_window_s=5 --set=outage.tail_s=2 \
                    --set=key_move.pause_until_s={comparing=3} \
                    --set=faults=[{action='kill',target='mover',at_s=2}]";
     let outcome = run_workload("faults/key_move", options);
     outcome.assert_passed();
     assert_eq!(outcome.get_count("/results_checked"), outcome.get_count("/results_shown"));
-    assert!(outcome.text.contains("switched after a pause"), "{}", outcome.text);
+    assert!(outcome.text.contains("finished the move"), "{}", outcome.text);
 }
 
 #[test]
