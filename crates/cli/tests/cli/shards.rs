@@ -97,6 +97,33 @@ fn write_whose_reply_was_lost_is_applied_once_after_the_token_changes_shard() {
 }
 
 #[test]
+fn devices_that_change_shard_at_once_each_keep_their_own_sequence() {
+    const DEVICE_COUNT: u64 = 50;
+    let shards = start_shards();
+    let device_id = uuid::Uuid::from_bytes(RAW_DEVICE_ID.0);
+    shards[0].run_sql(&format!(
+        "INSERT INTO muster.shard_devices
+         SELECT 'technician-' || id, '{device_id}', 1, true, '3' FROM generate_series(1, {DEVICE_COUNT}) AS id;
+         INSERT INTO muster.write_streams
+         SELECT 'technician-' || id, '{device_id}', '{device_id}', id FROM generate_series(1, {DEVICE_COUNT}) AS id"
+    ));
+    let sql = "SELECT count(*) FROM muster.shard_devices WHERE is_owned";
+    wait_until("shard 1 owns every device", || {
+        let connect = |_| RawConnection::connect(shards[1].nodes[0].config.listen);
+        let mut connections = Vec::from_iter((0..DEVICE_COUNT).map(connect));
+        for (id, connection) in (1..).zip(&mut connections) {
+            let token = shards[0].create_token(id, json!({"depot_id": 4}));
+            connection.send_message(ClientMessage::Hello(create_hello(&token, Vec::new())));
+        }
+        connections.iter_mut().for_each(|connection| connection.receive(|_| Some(())));
+        shards[1].run_sql(sql) == DEVICE_COUNT.to_string()
+    });
+    assert_eq!(shards[0].run_sql(sql), "0");
+    let sql = "SELECT count(*) FROM muster.write_streams WHERE subject = 'technician-' || sequence";
+    assert_eq!(shards[1].run_sql(sql), DEVICE_COUNT.to_string());
+}
+
+#[test]
 fn stream_that_is_pushed_to_two_shards_at_once_applies_each_mutation_once() {
     const NOTE_COUNT: u64 = 40;
     let shards = start_shards();
