@@ -1,5 +1,7 @@
 //! How a transaction and a push end.
 
+use std::time::Duration;
+
 use muster_plan::DefinitionId;
 use muster_protocol::{StreamCursor, Wait};
 
@@ -40,6 +42,8 @@ pub struct Progress {
     pub stop_reason: Option<StopReason>,
     /// For each mutation that the database has examined, whether its writes commit alone.
     pub commits_alone: Vec<(DefinitionId, bool)>,
+    /// From the time when the transaction had its lock keys until its commit began. `None` if it has decided no write.
+    pub execution_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -74,6 +74,11 @@ impl<T> Transaction<T> {
         self.backlog.is_serializable()
     }
 
+    /// Whether its device has a long backlog, and its last transaction has not failed.
+    pub fn is_long(&self) -> bool {
+        self.class == Class::Long
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self.class {
             Class::Isolated => Lane::Retry,
@@ -129,6 +134,7 @@ pub struct Queue<T> {
     running_counts: [usize; CLASSES.len()],
     /// The writes of the running transactions of long backlogs.
     long_write_count: usize,
+    has_long_room: bool,
     throttled_transaction_count: u64,
     arrival_count: u64,
     write_count: usize,
@@ -145,6 +151,7 @@ impl<T> Queue<T> {
             solitary_ids: HashSet::default(),
             running_counts: Default::default(),
             long_write_count: 0,
+            has_long_room: true,
             throttled_transaction_count: 0,
             arrival_count: 0,
             write_count: 0,
@@ -153,6 +160,11 @@ impl<T> Queue<T> {
 
     pub fn set_transaction_count_max(&mut self, count: usize) {
         self.limits.transaction_count_max = count;
+    }
+
+    /// While it is false, no transaction of a long backlog starts.
+    pub fn set_has_long_room(&mut self, has_long_room: bool) {
+        self.has_long_room = has_long_room;
     }
 
     /// The writes of all unanswered pushes.
@@ -208,7 +220,11 @@ impl<T> Queue<T> {
                 Class::Short => true,
                 Class::Isolated => has_room && isolated < Lane::get_retry_count_max(count_max),
                 Class::Slow => has_room && slow < Lane::get_slow_count_max(count_max),
-                Class::Long => has_room && !(is_throttled && self.long_write_count >= count_max),
+                Class::Long => {
+                    has_room
+                        && self.has_long_room
+                        && !(is_throttled && self.long_write_count >= count_max)
+                }
             }
     }
 

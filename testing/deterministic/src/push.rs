@@ -157,7 +157,12 @@ impl World {
             _ if loses_reply => TransactionResult::Ended(PushOutcome::Retry(String::new())),
             PushOutcome::Committed(StreamCursor { sequence, .. }) => {
                 let commits_alone = commits_alone.into_iter().flatten().collect();
-                TransactionResult::Committed(Progress { sequence, stop_reason, commits_alone })
+                TransactionResult::Committed(Progress {
+                    sequence,
+                    stop_reason,
+                    commits_alone,
+                    execution_time: None,
+                })
             }
             outcome => TransactionResult::Ended(outcome),
         }

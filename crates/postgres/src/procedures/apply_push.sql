@@ -13,6 +13,7 @@
 --   behind, previous_behind    the push leaves a gap in this or the previous stream
 --   restore_not_declared       the push is a replay, and no restore is declared
 -- `commits_alone` has an element for each of `examined_ids`. If one of those is exclusive, `has_application_code` asks for a reset of the session.
+-- `execution_time_s` begins when the transaction has `lock_keys`, and is NULL if it decides no write.
 --
 -- If the first write must wait, the error has the constraint name `muster_wait`, and the reason as its message.
 CREATE OR REPLACE FUNCTION muster.apply_push(
@@ -21,12 +22,13 @@ CREATE OR REPLACE FUNCTION muster.apply_push(
     mutation_ids bigint[], argument_offsets integer[], arguments text[], checks text[],
     dependent_indexes integer[], dependency_stream_ids uuid[], dependency_sequences bigint[], bases jsonb, diagnoses jsonb,
     OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[],
-    OUT has_application_code boolean)
+    OUT has_application_code boolean, OUT execution_time_s double precision)
 -- With row_security off, a policy that applies to this role is an error and never filters rows.
 LANGUAGE plpgsql SET search_path FROM CURRENT SET row_security = off AS $$
 DECLARE
     write_count integer := cardinality(mutation_ids);
     decided_count integer := 0;
+    start_time timestamptz;
     is_serializable boolean := current_setting('transaction_isolation') = 'serializable';
     node_role text := current_setting('role');
     lock_timeout interval := nullif(current_setting('lock_timeout'), '0');
@@ -66,6 +68,7 @@ BEGIN
     END IF;
     -- Every node takes these in ascending order before any row lock, so pushes cannot deadlock. One is the device's.
     PERFORM pg_advisory_xact_lock(lock_key) FROM unnest(lock_keys) AS lock_key;
+    start_time := clock_timestamp();
     SELECT * INTO status, decided_sequence FROM muster.check_stream(
         push_subject, push_device_id, push_stream_id, previous_stream_id, previous_sequence, first_sequence, write_count, loss_time);
     IF status <> 'committed' OR decided_sequence >= first_sequence THEN
@@ -253,6 +256,7 @@ BEGIN
     IF decided_count > 1 AND code_version <> muster.get_code_version() OR muster.has_changed_state(examined_ids, states, decided_count > 1) THEN
         RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
     END IF;
+    execution_time_s := date_part('epoch', clock_timestamp() - start_time);
 END $$;
 
 -- Has the parameters of muster.apply_push, and then whether its only write is from a lost history or in doubt. It commits by
@@ -261,7 +265,7 @@ CREATE OR REPLACE PROCEDURE muster.push_writes(
     text, uuid, uuid, uuid, bigint, bigint, bigint, text, bigint[], bigint[], integer[], text[], text[], integer[], uuid[], bigint[],
     jsonb, jsonb, is_serializable boolean,
     OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[],
-    OUT has_application_code boolean)
+    OUT has_application_code boolean, OUT execution_time_s double precision)
 LANGUAGE plpgsql AS $$
 BEGIN
     -- The write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where
@@ -276,7 +280,7 @@ BEGIN
         SET LOCAL max_parallel_workers_per_gather = 0;
         SET LOCAL jit = off;
     END IF;
-    SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code
+    SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
     FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18);
     COMMIT;
 END $$;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use foldhash::HashSet;
 use muster_plan::DefinitionId;
@@ -171,8 +172,9 @@ impl<'a> Call<'a> {
         if self.faults.skip_deduplication {
             return self.run_without_deduplication(session, &parameters[..18]).await;
         }
-        let sql =
-            format!("CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL, NULL)");
+        let sql = format!(
+            "CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL, NULL, NULL)"
+        );
         session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
         let mutation_ids = || writes.mutation_ids.iter().flatten();
@@ -250,6 +252,14 @@ impl<'a> Call<'a> {
         let commits_alone = (examined_ids.map(|id| DefinitionId(id.to_be_bytes())))
             .zip(row.get::<_, Option<Vec<bool>>>(3).into_iter().flatten())
             .collect();
-        TransactionResult::Committed(Progress { sequence, stop_reason, commits_alone })
+        // The database's clock can be set back.
+        let execution_time = (row.get::<_, Option<f64>>(5))
+            .and_then(|time_s| Duration::try_from_secs_f64(time_s).ok());
+        TransactionResult::Committed(Progress {
+            sequence,
+            stop_reason,
+            commits_alone,
+            execution_time,
+        })
     }
 }

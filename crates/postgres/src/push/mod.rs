@@ -7,12 +7,14 @@ mod warm_up;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashSet;
 use muster_plan::Catalog;
 pub use muster_writes::PushOutcome;
-use muster_writes::{Attempts, Limits, NextStep, Queue, TransactionResult};
+use muster_writes::{
+    Attempts, ConcurrencyLimit, Execution, Limits, NextStep, Queue, TransactionResult,
+};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio_postgres::Client;
@@ -61,6 +63,8 @@ struct Shared {
     primary: watch::Receiver<Primary>,
     stream: StreamHandle,
     queue: Mutex<Queue<Job>>,
+    /// It is locked before `queue`.
+    concurrency_limit: Mutex<ConcurrencyLimit>,
     /// The mutations that ran none of the application's code when they last ran.
     plain_mutation_ids: Mutex<HashSet<i64>>,
     device_count: AtomicUsize,
@@ -93,6 +97,7 @@ impl Pusher {
                 write_count_max: options.push_transaction_size_max.max(1),
                 key_count_max,
             })),
+            concurrency_limit: Mutex::default(),
             plain_mutation_ids: Mutex::default(),
             device_count: 0.into(),
             start_time: Instant::now(),
@@ -205,6 +210,18 @@ async fn run_transaction(shared: &Shared, transaction: &Transaction) -> Transact
     }
 }
 
+fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn get_execution(transaction: &Transaction, result: &TransactionResult) -> Option<Execution> {
+    let TransactionResult::Committed(progress) = result else { return None };
+    let first_sequence =
+        transaction.get_payload().request.first_sequence + transaction.get_range().start as u64;
+    let write_count = (progress.sequence + 1).saturating_sub(first_sequence) as usize;
+    Some(Execution { write_count, duration: progress.execution_time? })
+}
+
 async fn run_worker(shared: Arc<Shared>) {
     loop {
         // A refused push would come back after a backoff, and not when the new primary is there.
@@ -218,17 +235,36 @@ async fn run_worker(shared: Arc<Shared>) {
             false => shared.stream.get_decoding_lag(),
         };
         let is_throttled = lag >= shared.options.push_stream_lag_max;
-        shared.queue.lock().unwrap().set_transaction_count_max(shared.pool.get_size());
-        let Some(transaction) = shared.queue.lock().unwrap().take_transaction(is_throttled) else {
+        let connection_count = shared.pool.get_size();
+        let (transaction, admission, has_long_room) = {
+            let mut limit = shared.concurrency_limit.lock().unwrap();
+            let (mut queue, now) = (shared.queue.lock().unwrap(), get_unix_time());
+            let has_long_room = limit.has_room(now);
+            queue.set_transaction_count_max(connection_count);
+            queue.set_has_long_room(has_long_room);
+            let transaction = queue.take_transaction(is_throttled);
+            let admission = (transaction.as_ref().filter(|own| own.is_long()))
+                .map(|own| limit.add_transaction(own.get_range().len(), now));
+            (transaction, admission, has_long_room)
+        };
+        let Some(transaction) = transaction else {
             tokio::select! {
                 () = shared.work_available.notified() => {}
-                () = tokio::time::sleep(THROTTLE_INTERVAL), if is_throttled => {}
+                () = tokio::time::sleep(THROTTLE_INTERVAL), if is_throttled || !has_long_room => {}
             }
             continue;
         };
         // Another worker may find work too.
         shared.work_available.notify_one();
         let result = run_transaction(&shared, &transaction).await;
+        if let Some(admission) = admission {
+            let execution = get_execution(&transaction, &result);
+            shared.concurrency_limit.lock().unwrap().remove_transaction(
+                admission,
+                execution,
+                get_unix_time(),
+            );
+        }
         if shared.options.has_pipelined_commits {
             shared.stream.request_flush();
         }

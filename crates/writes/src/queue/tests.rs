@@ -38,7 +38,12 @@ fn commit_through(
     stop_reason: Option<StopReason>,
 ) -> Option<PushOutcome> {
     let commits_alone = vec![(SHARED_ID, false), (SOLITARY_ID, true)];
-    let result = TransactionResult::Committed(Progress { sequence, stop_reason, commits_alone });
+    let result = TransactionResult::Committed(Progress {
+        sequence,
+        stop_reason,
+        commits_alone,
+        execution_time: None,
+    });
     queue.finish_transaction(transaction, result).map(|(_, outcome)| outcome)
 }
 
