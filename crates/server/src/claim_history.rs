@@ -70,7 +70,7 @@ async fn insert_claims(node: &Node, session: &Session) -> Result<(), ServerError
         (&claims as _, Type::TEXT),
     ];
     let _permit = node.claim_record_permits.acquire().await;
-    node.control.query(RECORD_SQL, &parameters).await.map(drop)
+    node.control.query_prepared(RECORD_SQL, &parameters).await.map(drop)
 }
 
 /// Reads the claims for the receipts in `messages` that were decided before `session` opened. After a

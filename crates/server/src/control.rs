@@ -1,12 +1,13 @@
 //! A database connection for short statements about the cluster, reopened after a failure.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use muster_postgres::{Client, Database};
 use tokio::runtime::Handle;
-use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Row, Statement};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ServerError;
@@ -50,13 +51,19 @@ enum Target {
     Followed(Database),
 }
 
+struct ControlSession {
+    client: Client,
+    /// By SQL.
+    statements: Mutex<HashMap<&'static str, Statement>>,
+}
+
 pub(crate) struct ControlConnection {
     target: Target,
     durability: Durability,
     /// Runs the connection to a followed server, in place of the first caller's runtime.
     runtime: Option<Handle>,
     /// With the URL or the address at which it was opened.
-    client: tokio::sync::Mutex<Option<(String, Arc<Client>)>>,
+    client: tokio::sync::Mutex<Option<(String, Arc<ControlSession>)>>,
 }
 
 impl ControlConnection {
@@ -83,7 +90,35 @@ impl ControlConnection {
         sql: &str,
         parameters: &Parameters<'_>,
     ) -> Result<Vec<Row>, ServerError> {
-        let query = async { Ok(self.get_client().await?.query_typed(sql, parameters).await?) };
+        let query =
+            async { Ok(self.get_session().await?.client.query_typed(sql, parameters).await?) };
+        self.run_query(query).await
+    }
+
+    /// As [`Self::query`], for a statement that runs for every device. The session keeps its plan.
+    pub async fn query_prepared(
+        &self,
+        sql: &'static str,
+        parameters: &Parameters<'_>,
+    ) -> Result<Vec<Row>, ServerError> {
+        let query = async {
+            let session = self.get_session().await?;
+            let (values, types): (Vec<_>, Vec<_>) = parameters.iter().cloned().unzip();
+            let cached = session.statements.lock().unwrap().get(sql).cloned();
+            let statement = match cached {
+                Some(statement) => statement,
+                None => session.client.prepare_typed(sql, &types).await?,
+            };
+            session.statements.lock().unwrap().entry(sql).or_insert_with(|| statement.clone());
+            Ok(session.client.query(&statement, &values).await?)
+        };
+        self.run_query(query).await
+    }
+
+    async fn run_query(
+        &self,
+        query: impl Future<Output = Result<Vec<Row>, ServerError>>,
+    ) -> Result<Vec<Row>, ServerError> {
         let result = tokio::time::timeout(TIMEOUT, query).await;
         // The cause may be a setting of this session, such as `default_transaction_read_only`.
         result
@@ -98,16 +133,16 @@ impl ControlConnection {
         }
     }
 
-    async fn get_client(&self) -> Result<Arc<Client>, ServerError> {
+    async fn get_session(&self) -> Result<Arc<ControlSession>, ServerError> {
         let mut cached = self.client.lock().await;
         let address = match &self.target {
             Target::Url(url) => url.clone(),
             Target::Followed(database) => database.get_primary_address(),
         };
-        if let Some((_, client)) =
-            cached.as_ref().filter(|(own, client)| *own == address && !client.is_closed())
+        if let Some((_, session)) =
+            cached.as_ref().filter(|(own, session)| *own == address && !session.client.is_closed())
         {
-            return Ok(client.clone());
+            return Ok(session.clone());
         }
         let client = match &self.target {
             Target::Url(url) => muster_postgres::connect(url).await?,
@@ -124,6 +159,7 @@ impl ControlConnection {
             Durability::Replicated => "on",
         };
         client.batch_execute(&format!("{SETTINGS} SET synchronous_commit = {commit_mode}")).await?;
-        Ok(cached.insert((address, client.into())).1.clone())
+        let session = ControlSession { client, statements: Mutex::default() };
+        Ok(cached.insert((address, session.into())).1.clone())
     }
 }
