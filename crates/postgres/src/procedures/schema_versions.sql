@@ -4,11 +4,17 @@
 -- redefinition of a function whose result is a constant of a plan through an inlined one.
 CREATE OR REPLACE FUNCTION muster.read_name_version(words name[], has_application_calls boolean) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    version text;
 BEGIN
-    RETURN (SELECT concat(
-        (SELECT sum(oid::bigint + relnamespace::bigint) FROM pg_class WHERE relname = ANY (words) AND relpersistence <> 't'), ' ',
-        (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE proname = ANY (words)), ' ',
-        (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE has_application_calls AND oid >= 16384)));
+    -- Each push runs this for each of its mutations. Starting an aggregate would cost more than the lookups.
+    version := ARRAY(
+        SELECT oid::bigint << 31 # relnamespace::bigint FROM pg_class WHERE relname = ANY (words) AND relpersistence <> 't'
+        UNION ALL SELECT xmin::text::bigint FROM pg_proc WHERE proname = ANY (words));
+    IF has_application_calls THEN
+        version := version || (SELECT sum(xmin::text::bigint) FROM pg_proc WHERE oid >= 16384);
+    END IF;
+    RETURN version;
 END $$;
 
 -- Changes with the type of any column.
@@ -63,15 +69,15 @@ CREATE OR REPLACE FUNCTION muster.get_table_versions() RETURNS text[] LANGUAGE p
 DECLARE
     statement_name text := 'muster_columns_' || (
         SELECT oid FROM pg_class WHERE relkind IN ('r', 'p', 'c', 'v', 'f') AND relpersistence <> 't' ORDER BY oid DESC LIMIT 1);
-    old_name text := (SELECT name FROM pg_prepared_statements WHERE starts_with(name, 'muster_columns_'));
     versions text[];
 BEGIN
-    IF old_name IS DISTINCT FROM statement_name THEN
-        EXECUTE concat('DEALLOCATE ' || old_name || ';', format(
-            'PREPARE %s AS SELECT muster.cache_table_versions(VARIADIC ARRAY[%s]), muster.cache_table_ids() AS table_ids', statement_name, (
-            SELECT string_agg(format('%L::pg_catalog.regclass', oid), ', ') FROM pg_class
-            WHERE oid >= 16384 AND relkind IN ('r', 'p', 'c', 'v', 'f') AND relpersistence <> 't')));
-    END IF;
+    EXECUTE 'EXECUTE ' || statement_name INTO versions;
+    RETURN versions;
+EXCEPTION WHEN invalid_sql_statement_name THEN
+    EXECUTE concat((SELECT format('DEALLOCATE %s;', name) FROM pg_prepared_statements WHERE starts_with(name, 'muster_columns_')), format(
+        'PREPARE %s AS SELECT muster.cache_table_versions(VARIADIC ARRAY[%s]), muster.cache_table_ids() AS table_ids', statement_name, (
+        SELECT string_agg(format('%L::pg_catalog.regclass', oid), ', ') FROM pg_class
+        WHERE oid >= 16384 AND relkind IN ('r', 'p', 'c', 'v', 'f') AND relpersistence <> 't')));
     EXECUTE 'EXECUTE ' || statement_name INTO versions;
     RETURN versions;
 END $$;
