@@ -20,6 +20,7 @@ use self::statements::StatementPools;
 use crate::adaptation::{Adaptations, Deployments};
 use crate::connection::Connector;
 use crate::fetch::Fetcher;
+use crate::fetch::batches::FetchBatches;
 use crate::pool::{DatabaseSession, Primary};
 use crate::push::{Pusher, read_key_count_max};
 use crate::scheduler::{Scheduler, ShardSize};
@@ -54,6 +55,7 @@ struct Inner {
     topology: Topology,
     stream: ChangeStream,
     fetcher: Fetcher,
+    fetch_batches: FetchBatches,
     sets: SetDatabase,
     scheduler: Arc<Scheduler>,
     statement_pools: StatementPools,
@@ -123,6 +125,7 @@ impl Database {
             topology,
             stream,
             fetcher,
+            fetch_batches: FetchBatches::default(),
             sets,
             scheduler,
             statement_pools,
@@ -233,12 +236,20 @@ impl Database {
     }
 
     /// Like [`Self::fetch`], but within the share of `owner`. Dropping the future ends the statement.
+    /// While the node has backlogs to apply, a small fetch can wait up to 30 ms for others with its statement.
     pub async fn fetch_for_owner(
         &self,
         request: FetchRequest,
         owner: &Owner,
     ) -> Result<FetchResult, FetchError> {
-        self.inner.fetcher.fetch(request, Some(owner)).await
+        let Inner { fetcher, fetch_batches, pusher, .. } = &*self.inner;
+        let run_fetch = |merged| Box::pin(fetcher.fetch(merged, None));
+        if pusher.has_backlogs()
+            && let Some(result) = fetch_batches.fetch_together(&request, run_fetch).await
+        {
+            return Ok(result);
+        }
+        fetcher.fetch(request, Some(owner)).await
     }
 
     /// Whether the query of `search` returns its hash. It runs within the share of `owner`.

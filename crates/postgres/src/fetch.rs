@@ -1,6 +1,7 @@
 //! Runs a [`FetchRequest`] as one statement, which also returns its snapshot.
 
 pub(crate) mod attachments;
+pub(crate) mod batches;
 
 use std::borrow::Cow;
 use std::sync::Arc;

@@ -19,4 +19,4 @@ pub use concurrency::{Admission, ConcurrencyLimit, Execution};
 pub use errors::{CauseTest, DatabaseError, Diagnosis};
 pub use locks::{LockKey, LockSet};
 pub use outcome::{Failure, Progress, PushOutcome, StopReason, TransactionResult};
-pub use queue::{Limits, Queue, Transaction};
+pub use queue::{Limits, Queue, SHORT_BACKLOG_COUNT_MAX, Transaction};

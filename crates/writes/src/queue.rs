@@ -16,7 +16,7 @@ use crate::locks::LockKey;
 use crate::outcome::{PushOutcome, TransactionResult};
 
 /// A device with no more queued writes than this goes before those with a backlog.
-const SHORT_BACKLOG_COUNT_MAX: usize = 16;
+pub const SHORT_BACKLOG_COUNT_MAX: usize = 16;
 /// A device that has waited for a key this many times in a row reserves all of its keys.
 const KEY_WAIT_COUNT_MAX: usize = 8;
 

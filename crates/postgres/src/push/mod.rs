@@ -144,6 +144,10 @@ impl Pusher {
         self.shared.queue.lock().unwrap().get_throttled_transaction_count()
     }
 
+    pub fn has_backlogs(&self) -> bool {
+        self.get_queued_mutation_count() > muster_writes::SHORT_BACKLOG_COUNT_MAX
+    }
+
     pub fn get_queued_mutation_count(&self) -> usize {
         self.shared.queue.lock().unwrap().get_write_count()
     }
