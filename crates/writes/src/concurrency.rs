@@ -11,9 +11,12 @@ use std::time::Duration;
 const FIRST_EXECUTING_COUNT: f64 = 2.0;
 const PERIOD: Duration = Duration::from_secs(5);
 /// The limit converges on this multiple of the transactions that the primary executes without a delay...
-const GAIN: f64 = 1.25;
-/// ...plus this number, which gives the nodes similar shares although their baselines differ.
-const QUEUED_COUNT: f64 = 0.75;
+const GAIN: f64 = 1.15;
+/// ...plus one for each of these seconds that its backlogs have waited. So the node with the oldest ones gets the
+/// largest share of the primary.
+const QUEUE_TIME_S: f64 = 0.4;
+const EXTRA_COUNT_MIN: f64 = 0.6;
+const EXTRA_COUNT_MAX: f64 = 2.5;
 /// A transaction's fixed cost, in writes.
 const FIXED_WRITE_COUNT: usize = 4;
 /// The limit changes after this many writes, and after as many transactions as are running.
@@ -47,6 +50,8 @@ struct Window {
     /// Includes the network, the waits for lock keys, and the commits.
     total_time: Duration,
     has_reached_limit: bool,
+    /// That of the last transaction that has started.
+    queue_time: Duration,
 }
 
 pub struct ConcurrencyLimit {
@@ -86,7 +91,13 @@ impl ConcurrencyLimit {
         running.count() < count_max.max(RUNNING_COUNT_MIN)
     }
 
-    pub fn add_transaction(&mut self, write_count: usize, now: Duration) -> Admission {
+    /// `queue_time` is the age of the transaction's push.
+    pub fn add_transaction(
+        &mut self,
+        write_count: usize,
+        queue_time: Duration,
+        now: Duration,
+    ) -> Admission {
         if self.period_number != get_period_number(now) {
             self.period_number = get_period_number(now);
             self.executing_count_max = FIRST_EXECUTING_COUNT;
@@ -96,6 +107,7 @@ impl ConcurrencyLimit {
         let admission = Admission { start_time: now, deadline };
         self.admissions.push(admission);
         self.window.has_reached_limit |= !self.has_room(now);
+        self.window.queue_time = queue_time;
         admission
     }
 
@@ -132,7 +144,9 @@ impl ConcurrencyLimit {
         let write_time_s = window.execution_time.as_secs_f64() / window.write_count as f64;
         self.baseline_s = self.baseline_s.min(write_time_s);
         let count = self.executing_count_max;
-        let target_count = GAIN * count * self.baseline_s / write_time_s + QUEUED_COUNT;
+        let extra_count = (window.queue_time.as_secs_f64() / QUEUE_TIME_S)
+            .clamp(EXTRA_COUNT_MIN, EXTRA_COUNT_MAX);
+        let target_count = GAIN * count * self.baseline_s / write_time_s + extra_count;
         if target_count < count || window.has_reached_limit {
             self.executing_count_max = count.midpoint(target_count);
         }
@@ -146,6 +160,7 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_micros(250);
+    const QUEUE_TIME: Duration = Duration::from_millis(400);
     const WRITE_COUNT: usize = 60;
     const WRITE_CPU_TIME: Duration = Duration::from_micros(200);
 
@@ -172,7 +187,7 @@ mod tests {
                     transactions.push(SimulatedTransaction {
                         node_index,
                         write_count,
-                        admission: limit.add_transaction(write_count, now),
+                        admission: limit.add_transaction(write_count, QUEUE_TIME, now),
                         remaining_time: WRITE_CPU_TIME * write_count as u32,
                         commit_start_time: None,
                     });
@@ -220,7 +235,7 @@ mod tests {
     fn blocked_transactions_stop_counting_at_their_deadline() {
         let (mut limit, start_time) = (ConcurrencyLimit::default(), PERIOD);
         while limit.has_room(start_time) {
-            limit.add_transaction(WRITE_COUNT, start_time);
+            limit.add_transaction(WRITE_COUNT, QUEUE_TIME, start_time);
         }
         let deadline = start_time + TRANSACTION_TIMEOUT + WRITE_TIMEOUT * WRITE_COUNT as u32;
         assert!(!limit.has_room(deadline - STEP) && limit.has_room(deadline));

@@ -74,6 +74,10 @@ impl<T> Transaction<T> {
         self.backlog.is_serializable()
     }
 
+    pub fn get_arrival_time(&self) -> Duration {
+        self.backlog.push.arrival_time
+    }
+
     /// Whether its device has a long backlog, and its last transaction has not failed.
     pub fn is_long(&self) -> bool {
         self.class == Class::Long

@@ -247,8 +247,10 @@ async fn run_worker(shared: Arc<Shared>) {
             queue.set_transaction_count_max(connection_count);
             queue.set_has_long_room(has_long_room);
             let transaction = queue.take_transaction(is_throttled);
-            let admission = (transaction.as_ref().filter(|own| own.is_long()))
-                .map(|own| limit.add_transaction(own.get_range().len(), now));
+            let admission = (transaction.as_ref().filter(|own| own.is_long())).map(|own| {
+                let queue_time = shared.start_time.elapsed().saturating_sub(own.get_arrival_time());
+                limit.add_transaction(own.get_range().len(), queue_time, now)
+            });
             (transaction, admission, has_long_room)
         };
         let Some(transaction) = transaction else {
