@@ -139,8 +139,8 @@ async fn main() -> Result<()> {
     }
     if !arguments.cold {
         nodes.iter().for_each(|database| database.set_device_count(arguments.devices as usize));
-        // Three rounds of warming.
-        tokio::time::sleep(Duration::from_secs(7)).await;
+        // A node warms one more session every 2 s.
+        tokio::time::sleep(Duration::from_secs(2 * arguments.connections as u64 + 1)).await;
     }
     if let Some(delay_ms) = arguments.kill_after_ms {
         let database = nodes.remove(0);

@@ -27,6 +27,7 @@ pub(super) async fn keep_sessions_warm(
     shared: Arc<Shared>,
     catalogs: watch::Receiver<Vec<Arc<Catalog>>>,
 ) {
+    let (mut session_count, mut generation) = (0, 0);
     loop {
         tokio::time::sleep(INTERVAL).await;
         // Pushes warm the sessions themselves, and one connection stays free for the next.
@@ -34,9 +35,14 @@ pub(super) async fn keep_sessions_warm(
         {
             continue;
         }
-        let session_count = (shared.device_count.load(Ordering::Relaxed)
-            / DEVICE_COUNT_PER_SESSION)
-            .min(shared.pool.get_size() - 1);
+        // One more session per round leaves the cores to the reads of a node that has just started or reconnected.
+        let new_generation = shared.primary.borrow().generation;
+        if std::mem::replace(&mut generation, new_generation) != new_generation {
+            session_count = 0;
+        }
+        session_count = (shared.device_count.load(Ordering::Relaxed) / DEVICE_COUNT_PER_SESSION)
+            .min(shared.pool.get_size() - 1)
+            .min(session_count + 1);
         let Some(catalog) = catalogs.borrow().last().cloned() else { continue };
         let ids = Vec::from_iter(catalog.mutations.iter().map(|plan| get_mutation_id(plan)));
         // Concurrent calls get different sessions.
