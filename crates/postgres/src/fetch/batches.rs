@@ -102,3 +102,80 @@ impl FetchBatches {
         Role::Leader(batch.start_time, members)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+    use muster_plan::{DefinitionId, Output, QueryPlan, Value};
+    use muster_stream::{SliceRequest, Snapshot};
+
+    use super::*;
+
+    /// It has a slice for each of `keys`.
+    fn create_request(source: usize, keys: &[i64]) -> FetchRequest {
+        let plan = serde_json::json!({
+            "id": DefinitionId([1; 8]), "name": "list", "parameters": [], "sources": [], "fields": [],
+            "key_fields": [], "order": [], "output": Output::Rows { column_count: 0 },
+        });
+        let create_slice =
+            |&key| SliceRequest { parameters: [].into(), lookup_values: vec![Value::Int(key)] };
+        FetchRequest {
+            id: 0,
+            plan: serde_json::from_value::<QueryPlan>(plan).unwrap().into(),
+            source,
+            lookup_columns: vec![0],
+            order: Vec::new(),
+            row_limit: None,
+            limits: FetchLimits::default(),
+            slices: keys.iter().map(create_slice).collect(),
+        }
+    }
+
+    /// Each slice gets one row with its key. A negative key fails the statement.
+    async fn run_fetch(request: FetchRequest) -> Result<FetchResult, FetchError> {
+        let slices = Vec::from_iter(request.slices.into_iter().map(|own| vec![own.lookup_values]));
+        if slices.iter().any(|rows| matches!(rows[0][0], Value::Int(..0))) {
+            return Err(FetchError::Query("the key is negative".into()));
+        }
+        Ok(FetchResult {
+            epoch: 1,
+            snapshot: Snapshot { xmax: 1, in_progress: Vec::new() },
+            slices,
+        })
+    }
+
+    /// Per request, whether a batch has returned its rows.
+    async fn fetch_all(batches: &FetchBatches, requests: &[FetchRequest]) -> Vec<bool> {
+        join_all(requests.iter().map(async |request| {
+            let result = batches.fetch_together(request, run_fetch).await;
+            if let Some(result) = &result {
+                assert_eq!(result.slices, run_fetch(request.clone()).await.unwrap().slices);
+            }
+            result.is_some()
+        }))
+        .await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_after_the_first_of_a_statement_share_a_fetch_and_get_their_own_rows() {
+        let requests =
+            [(0, &[1][..]), (0, &[2, 3]), (1, &[4]), (0, &[5]), (1, &[6]), (0, &[7, 8, 9])];
+        let requests = requests.map(|(source, keys)| create_request(source, keys));
+        let expected = [false, true, false, true, false, true];
+        assert_eq!(fetch_all(&FetchBatches::default(), &requests).await, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn members_run_alone_after_an_error_or_the_cancellation_of_their_leader() {
+        let batches = FetchBatches::default();
+        let requests = [1, 2, -3, 4].map(|key| create_request(0, &[key]));
+        assert_eq!(fetch_all(&batches, &requests).await, [false; 4]);
+
+        let mut leader = Box::pin(batches.fetch_together(&requests[0], run_fetch));
+        let mut member = Box::pin(batches.fetch_together(&requests[1], run_fetch));
+        assert!((&mut leader).now_or_never().is_none() && (&mut member).now_or_never().is_none());
+        drop(leader);
+        assert!(member.await.is_none());
+    }
+}
