@@ -8,14 +8,12 @@ use std::time::Duration;
 
 /// Each period starts at this limit, and measures the baseline anew. Periods follow the wall clock, so that
 /// no node takes the contention from the others for its baseline.
-const FIRST_EXECUTING_COUNT: f64 = 2.0;
+const FIRST_EXECUTING_COUNT: f64 = 1.5;
 const PERIOD: Duration = Duration::from_secs(5);
-/// The limit converges on this multiple of the transactions that the primary executes without a delay...
-const GAIN: f64 = 1.15;
-/// ...plus one for each of these seconds that its backlogs have waited. So the node with the oldest ones gets the
-/// largest share of the primary.
-const QUEUE_TIME_S: f64 = 0.4;
-const EXTRA_COUNT_MIN: f64 = 0.6;
+/// The limit converges on the transactions that the primary executes without a delay, plus one for each of these
+/// seconds that the node's backlogs have waited. So the node with the oldest ones gets the largest share.
+const QUEUE_TIME_S: f64 = 0.3;
+const EXTRA_COUNT_MIN: f64 = 0.5;
 const EXTRA_COUNT_MAX: f64 = 2.5;
 /// A transaction's fixed cost, in writes.
 const FIXED_WRITE_COUNT: usize = 4;
@@ -146,7 +144,7 @@ impl ConcurrencyLimit {
         let count = self.executing_count_max;
         let extra_count = (window.queue_time.as_secs_f64() / QUEUE_TIME_S)
             .clamp(EXTRA_COUNT_MIN, EXTRA_COUNT_MAX);
-        let target_count = GAIN * count * self.baseline_s / write_time_s + extra_count;
+        let target_count = count * self.baseline_s / write_time_s + extra_count;
         if target_count < count || window.has_reached_limit {
             self.executing_count_max = count.midpoint(target_count);
         }
@@ -160,7 +158,7 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_micros(250);
-    const QUEUE_TIME: Duration = Duration::from_millis(400);
+    const QUEUE_TIME: Duration = Duration::from_secs(1);
     const WRITE_COUNT: usize = 60;
     const WRITE_CPU_TIME: Duration = Duration::from_micros(200);
 
@@ -223,8 +221,7 @@ mod tests {
                 let (used_fraction, executing_count) =
                     simulate_storm(node_count, core_count, Duration::from_millis(commit_ms));
                 assert!(
-                    used_fraction > 0.8
-                        && executing_count < 1.6 * core_count as f64 + node_count as f64,
+                    used_fraction > 0.8 && executing_count < (core_count + 3 * node_count) as f64,
                     "{node_count} nodes, {core_count} cores, {commit_ms} ms: {used_fraction}, {executing_count}"
                 );
             }
