@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_plan::{
-    Catalog, CompiledPolicies, ComposedQuery, DefinitionId, Output, Parameter, QualifiedName,
-    SecuredTable, quote_identifier,
+    Catalog, CompiledPolicies, ComposedQuery, DefinitionId, Parameter, QualifiedName, SecuredTable,
+    quote_identifier,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -14,12 +14,16 @@ use serde_json::json;
 use crate::access::{AccessDeclarations, ClaimKeys, References};
 use crate::annotations::{AFTER_RESTORE, Annotations, SHARED_TRANSACTION};
 use crate::composition::{
-    compile_composed_query, has_converted_using_column, may_need_composition, qualify_names,
+    CompiledComposition, compile_composed_query, has_converted_using_column, may_need_composition,
+    qualify_names,
 };
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
 use crate::mutation::{CompiledMutation, check_parameter_types, compile_mutation, parse_mutation};
-use crate::query::{CompiledQuery, apply_policies, compile_query, remove_undeclared_spare_rows};
+use crate::query::{
+    CompiledQuery, apply_policies, compile_query, compose_derived_query,
+    remove_undeclared_spare_rows,
+};
 use crate::reexecution::{ExecutableQuery, ReexecutedQuery, compile_reexecuted_query};
 use crate::schema::{CLOCK_TABLE, PolicySchema, Schema};
 use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
@@ -53,6 +57,8 @@ pub(crate) struct Compiler<'a> {
     schema: &'a Schema,
     queries: Vec<(ParsedDefinition, CompiledQuery)>,
     composed_queries: Vec<Arc<ComposedQuery>>,
+    /// By name: what a derived query reads of a composed one.
+    composed_results: BTreeMap<String, (ParsedDefinition, CompiledQuery)>,
     mutations: Vec<CompiledMutation<'a>>,
     /// Those of the file that is being compiled.
     default_annotations: Annotations,
@@ -78,6 +84,7 @@ impl<'a> Compiler<'a> {
             schema,
             queries: Vec::new(),
             composed_queries: Vec::new(),
+            composed_results: BTreeMap::new(),
             mutations: Vec::new(),
             default_annotations: Annotations::default(),
             references: References::default(),
@@ -101,7 +108,7 @@ impl<'a> Compiler<'a> {
             let result = ParsedDefinition::parse(source, Vec::new()).and_then(|definition| {
                 match compiler.find_parent_name(&definition, &sources)? {
                     Some(parent_name) => derived.push((source, parent_name)),
-                    None => compiler.add_query(definition, None)?,
+                    None => compiler.add_query(definition)?,
                 }
                 Ok(())
             });
@@ -266,36 +273,53 @@ impl<'a> Compiler<'a> {
     }
 
     fn add_derived_query(&mut self, source: &DefinitionSource, parent_name: &str) -> Result<()> {
-        let parent = self.queries.iter().position(|(_, CompiledQuery { plan, .. })| {
-            &*plan.name == parent_name
-                && plan.parent.is_none()
-                && plan.reexecution.is_none()
-                && matches!(plan.output, Output::Rows { .. })
-        });
-        let Some(parent) = parent else {
-            let message = format!(
-                "the query {parent_name} is refused, is a count or is itself derived, composed or re-executed"
-            );
-            return Err(Problem::new(source.line, message, "select from a query of table rows"));
-        };
-        let inherited_names = self.queries[parent].0.parameter_names.clone();
-        self.add_query(ParsedDefinition::parse(source, inherited_names)?, Some(parent))
-    }
-
-    fn add_query(&mut self, mut definition: ParsedDefinition, parent: Option<usize>) -> Result<()> {
+        let find_parent = || self.queries.iter().find(|(own, _)| own.source.name == parent_name);
+        let parent = self.composed_results.get(parent_name).or_else(find_parent);
+        let (parent_definition, parent) = match parent {
+            None => Err("is refused, or is itself derived"),
+            Some((_, own)) if own.plan.parent.is_some() => Err("is itself derived"),
+            Some((_, own)) if own.plan.reexecution.is_some() => Err("is re-executed"),
+            Some((_, own)) if own.result_table.columns.is_empty() => Err("is a count"),
+            Some(parent) => Ok(parent),
+        }
+        .map_err(|reason| {
+            let message = format!("the query {parent_name} {reason}");
+            Problem::new(source.line, message, "select from a query of table rows")
+        })?;
+        let mut definition =
+            ParsedDefinition::parse(source, parent_definition.parameter_names.clone())?;
         definition.annotations.add_defaults(&self.default_annotations);
         let policies = apply_policies(self.schema, &mut definition)?;
         let select = definition.get_select()?;
-        let queries = self
-            .compile_plans(&definition, parent)
+        // A derived query reads no table, so it adds no reference.
+        let mut references = References::default();
+        let query = compile_query(self.schema, &definition, select, Some(parent), &mut references)
             .map_err(|problem| policies.explain_problem(problem))?;
+        let parameters = &query.plan.parameters[..definition.parameter_names.len()];
+        policies.check_claims(parameters, select.line)?;
+        let name = quote_identifier(&select.from[0].name[0]);
+        let prefix = format!("WITH {name} AS ({}) ", parent_definition.statements[0].0.sql);
+        self.add_statements(QUERIES_FILE, &definition, parameters, &prefix);
+        match self.composed_queries.iter().find(|own| &*own.name == parent_name) {
+            Some(parent) => {
+                let composed = compose_derived_query(query.plan, parent, select.line)?;
+                compute_id(&composed, select.line)?;
+                self.composed_queries.push(Arc::new(composed));
+                Ok(())
+            }
+            None => self.add_plan(&definition, query, &policies.tables),
+        }
+    }
+
+    fn add_query(&mut self, mut definition: ParsedDefinition) -> Result<()> {
+        definition.annotations.add_defaults(&self.default_annotations);
+        let policies = apply_policies(self.schema, &mut definition)?;
+        let select = definition.get_select()?;
+        let queries =
+            self.compile_plans(&definition).map_err(|problem| policies.explain_problem(problem))?;
         let parameters = queries[0].plan.parameters.clone();
         policies.check_claims(&parameters, select.line)?;
-        let prefix = parent.map_or_else(String::new, |index| {
-            let name = quote_identifier(&select.from[0].name[0]);
-            format!("WITH {name} AS ({}) ", self.queries[index].0.statements[0].0.sql)
-        });
-        self.add_statements(QUERIES_FILE, &definition, &parameters, &prefix);
+        self.add_statements(QUERIES_FILE, &definition, &parameters, "");
         queries
             .into_iter()
             .try_for_each(|query| self.add_plan(&definition, query, &policies.tables))
@@ -308,6 +332,7 @@ impl<'a> Compiler<'a> {
         self.statements.truncate(statement_count);
         self.queries.retain(|(definition, _)| definition.source.name != name);
         self.composed_queries.retain(|query| &*query.name != name);
+        self.composed_results.remove(name);
         self.secured_tables
             .retain(|table| table.query.split(muster_plan::PART_SEPARATOR).next() != Some(name));
     }
@@ -349,39 +374,26 @@ impl<'a> Compiler<'a> {
     }
 
     /// Returns the query's plan, or else those of its parts.
-    fn compile_plans(
-        &mut self,
-        definition: &ParsedDefinition,
-        parent: Option<usize>,
-    ) -> Result<Vec<CompiledQuery>> {
+    fn compile_plans(&mut self, definition: &ParsedDefinition) -> Result<Vec<CompiledQuery>> {
         let select = definition.get_select()?;
-        let result = match parent {
-            // A derived query reads no table, so it adds no reference.
-            Some(index) => compile_query(
-                self.schema,
-                definition,
-                select,
-                Some(&self.queries[index].1),
-                &mut References::default(),
-            ),
-            None if select.has_from_subquery()
-                || has_converted_using_column(self.schema, select) =>
-            {
+        let result =
+            if select.has_from_subquery() || has_converted_using_column(self.schema, select) {
                 let (mut definition, mut select) = (definition.clone(), select.clone());
                 qualify_names(self.schema, &mut select)?;
                 // The text also names WITH queries, and the tables of those that nothing reads.
                 definition.statements[0].0.table_names.clear();
                 compile_query(self.schema, &definition, &select, None, &mut self.references)
-            }
-            None => compile_query(self.schema, definition, select, None, &mut self.references),
-        };
-        if result.is_ok() || parent.is_some() || !may_need_composition(select) {
+            } else {
+                compile_query(self.schema, definition, select, None, &mut self.references)
+            };
+        if result.is_ok() || !may_need_composition(select) {
             return Ok(vec![result?]);
         }
-        let (composed, parts) =
+        let CompiledComposition { query, parts, result } =
             compile_composed_query(self.schema, definition, &mut self.references)?;
-        compute_id(&composed, select.line)?;
-        self.composed_queries.push(Arc::new(composed));
+        compute_id(&query, select.line)?;
+        self.composed_queries.push(Arc::new(query));
+        self.composed_results.insert(definition.source.name.clone(), (definition.clone(), result));
         Ok(parts)
     }
 

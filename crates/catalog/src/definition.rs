@@ -170,6 +170,7 @@ impl ParsedDefinition {
                 value_type,
                 is_claim,
                 has_literal_dots,
+                device_value: None,
             })
         };
         self.parameter_names.iter().enumerate().map(create_parameter).collect()

@@ -25,6 +25,10 @@ fn format_paragraph(name: &str, class: &str, lines: &[String]) -> String {
 
 /// Its own paragraph, and then one for each part.
 fn explain_composed_query(catalog: &Catalog, query: &ComposedQuery) -> String {
+    if query.find_parent_name().is_some() {
+        let line = "cost: none on the node; the device composes its parent's rows again".into();
+        return format_paragraph(&query.name, "derived", &[line]);
+    }
     let plans = Vec::from_iter(
         query.parts.iter().filter_map(|part| catalog.find_query(&part.queries[0].0)),
     );

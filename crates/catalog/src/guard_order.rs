@@ -459,6 +459,7 @@ mod tests {
             value_type: Type::Int4,
             is_claim,
             has_literal_dots: false,
+            device_value: None,
         };
         let sql = order_guards(&format!("where {condition}"), &[false, true].map(create_parameter));
         Vec::from_iter(sql.split_whitespace().skip(1)).join(" ")
@@ -498,6 +499,7 @@ mod tests {
             value_type: Type::Int4,
             is_claim,
             has_literal_dots: false,
+            device_value: None,
         });
         for (condition, expected) in [
             (

@@ -161,7 +161,8 @@ fn check_catalog(
     for plan in
         catalog.queries.iter().filter(|plan| plan.parent.is_none() && plan.reexecution.is_none())
     {
-        let outer_restrictions = catalog.composed_queries.iter().filter_map(|query| {
+        let owners = catalog.composed_queries.iter().filter(|own| own.find_parent_name().is_none());
+        let outer_restrictions = owners.filter_map(|query| {
             let find_query = |part: usize| &query.parts[part].queries;
             let is_own = |part| find_query(part).iter().any(|(name, _)| *name == plan.name);
             let get_restriction =

@@ -17,7 +17,7 @@ use crate::unmatched_values::list_unmatched_columns;
 /// Returns the query of each such part, with the reason.
 pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, String)> {
     let mut problems = Vec::new();
-    for query in &catalog.composed_queries {
+    for query in catalog.composed_queries.iter().filter(|own| own.find_parent_name().is_none()) {
         let outputs = (0..query.block.columns.len()).map(|index| (index, false));
         for field in list_hidden_fields(query, &query.block, outputs.collect()) {
             let names = query.parts[field.part].queries.iter();

@@ -182,7 +182,7 @@ impl Client {
     async fn run_command(&self, command: AttachmentCommand) -> Result<Response, Error> {
         match self.send_request(Request::Attachment(command)).await? {
             Reply::Response(response) => Ok(response),
-            Reply::Subscription(_) => unreachable!("responses are in the order of the requests"),
+            _ => unreachable!("responses are in the order of the requests"),
         }
     }
 }

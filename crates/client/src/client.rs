@@ -199,7 +199,12 @@ impl Client {
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, Error> {
         let _permit = self.permits.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         let (reply, receiver) = oneshot::channel();
-        let requester = Requester { reply, commands: self.commands.clone(), _permit };
+        let preloaded_query = match &request {
+            Request::Preload { name, arguments } => Some((name.clone(), arguments.clone())),
+            _ => None,
+        };
+        let requester =
+            Requester { reply, commands: self.commands.clone(), preloaded_query, _permit };
         self.commands.send(Command::Run(request, requester)).map_err(|_| Error::Closed)?;
         receiver.await.map_err(|_| Error::Closed)?
     }

@@ -7,24 +7,29 @@ use muster_device::{Output, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use crate::events::EventSender;
-use crate::{Driver, Error, Event, JsonObject, QueryId, QueryResult, Subscription};
+use crate::{Driver, Error, Event, JsonObject, Preload, QueryId, QueryResult, Subscription};
 
 pub(crate) enum Command {
     Run(Request, Requester),
     /// A [`Subscription`] was dropped.
     Unsubscribe((String, JsonObject)),
+    /// A [`Preload`] was dropped.
+    EndPreload((String, JsonObject)),
     Close,
 }
 
 pub(crate) struct Requester {
     pub reply: oneshot::Sender<Result<Reply, Error>>,
     pub commands: mpsc::UnboundedSender<Command>,
+    /// `Some` if the request starts a preload.
+    pub preloaded_query: Option<(String, JsonObject)>,
     pub _permit: OwnedSemaphorePermit,
 }
 
 pub(crate) enum Reply {
     /// Built here, so that a caller that was cancelled drops it and thereby unsubscribes.
     Subscription(Subscription),
+    Preload(Preload),
     Response(Response),
 }
 
@@ -68,6 +73,9 @@ impl Dispatcher {
                     let (request, requester) = match command {
                         Some(Command::Run(request, requester)) => (request, Some(requester)),
                         Some(Command::Unsubscribe(query)) => (self.release_query(query), None),
+                        Some(Command::EndPreload((name, arguments))) => {
+                            (Request::EndPreload { name, arguments }, None)
+                        }
                         Some(Command::Close) | None => break,
                     };
                     self.requesters.push_back(requester);
@@ -105,7 +113,9 @@ impl Dispatcher {
     }
 
     fn send_response(&mut self, response: Result<Response, Error>) {
-        let Some(Requester { reply, commands, .. }) = self.requesters.pop_front().flatten() else {
+        let Some(Requester { reply, commands, preloaded_query, .. }) =
+            self.requesters.pop_front().flatten()
+        else {
             return;
         };
         // It fails only if the caller was cancelled.
@@ -121,7 +131,10 @@ impl Dispatcher {
                     .or_insert_with(|| watch::Sender::new(result));
                 Reply::Subscription(Subscription::new(sender.subscribe(), commands))
             }
-            response => Reply::Response(response),
+            response => match preloaded_query {
+                Some(query) => Reply::Preload(Preload { query, commands }),
+                None => Reply::Response(response),
+            },
         }));
     }
 

@@ -83,6 +83,12 @@ impl Clock {
     }
 }
 
+/// That of the system's time zone, and 0 outside the range of its calendar.
+fn get_utc_offset(unix_s: i64) -> i32 {
+    let time = chrono::DateTime::from_timestamp(unix_s, 0);
+    time.map_or(0, |own| own.with_timezone(&chrono::Local).offset().local_minus_utc())
+}
+
 impl Driver {
     pub async fn open(options: Options) -> Result<Self, Error> {
         let Options { store_path, urls, token, catalog, is_online, storage, faults, .. } = options;
@@ -92,7 +98,18 @@ impl Driver {
         let ticket_path = muster_device::get_ticket_path(&store_path);
         let clock = Clock { start: Instant::now(), offset_ms: faults.get_clock_offset_ms() };
         let seed = rand::random();
-        let config = Config { store_path, urls, token, catalog, is_online, seed, storage, faults };
+        let time_zone = get_utc_offset;
+        let config = Config {
+            store_path,
+            urls,
+            token,
+            catalog,
+            is_online,
+            seed,
+            time_zone,
+            storage,
+            faults,
+        };
         let (key, previous_key) = (options.encryption_key, options.previous_encryption_key);
         let is_encrypted = key.is_some();
         let opening = move || {

@@ -9,6 +9,7 @@ mod driver;
 mod events;
 mod expiry;
 mod options;
+mod preload;
 mod system_network;
 mod timing;
 mod transaction;
@@ -37,6 +38,7 @@ pub use muster_plan::{
 pub use muster_protocol::{DeviceId, Position, StreamId};
 pub use muster_transport::ByteStream;
 pub use options::*;
+pub use preload::Preload;
 pub use system_network::TcpConnector;
 pub use timing::ConnectionTiming;
 pub use transaction::Transaction;

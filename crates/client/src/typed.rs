@@ -162,6 +162,11 @@ impl Client {
         Ok(TypedSubscription(subscription, PhantomData))
     }
 
+    /// [`Client::preload_query`] with a generated query.
+    pub async fn preload<Q: Query>(&self, query: &Q) -> Result<crate::Preload, Error> {
+        self.preload_query(Q::NAME, serde_json::json!(query)).await
+    }
+
     /// [`Client::mutate`] with a generated mutation.
     pub async fn run_mutation<M: Mutation>(&self, mutation: &M) -> Result<MutationId, Error> {
         self.mutate(M::NAME, serde_json::json!(mutation)).await

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use muster_plan::{Name, QueryPlan, Type, Value, bind_parameters, encode_row, parse_arguments};
+use muster_plan::{
+    DeviceClock, Name, Output, QueryPlan, Type, Value, bind_parameters, encode_row, find_limit,
+    parse_arguments,
+};
 
 use crate::{Error, JsonObject, QUERY_ARGUMENTS_SIZE_MAX};
 
@@ -24,11 +27,12 @@ impl Binding {
         plan: &Arc<QueryPlan>,
         arguments: &JsonObject,
         claims: &JsonObject,
+        clock: DeviceClock,
     ) -> Result<Self, Error> {
         let parameters = parse_arguments(&plan.parameters, arguments)
             .and_then(|values| bind_parameters(&plan.parameters, values, claims))
             .map_err(|error| Error::from_arguments(&plan.name, error))?;
-        let binding = Self::new(plan.clone(), parameters);
+        let binding = Self::new(plan.clone(), parameters).with_clock(clock)?;
         match binding.encode_arguments().len() {
             size if size > QUERY_ARGUMENTS_SIZE_MAX => Err(Error::LimitExceeded(format!(
                 "the arguments of {} have {size} bytes, more than {QUERY_ARGUMENTS_SIZE_MAX}",
@@ -36,6 +40,23 @@ impl Binding {
             ))),
             _ => Ok(binding),
         }
+    }
+
+    /// Computes the values that the device supplies to a derived query, and applies its LIMIT.
+    pub fn with_clock(mut self, clock: DeviceClock) -> Result<Self, Error> {
+        if self.plan.parameters.iter().all(|own| own.device_value.is_none()) {
+            return Ok(self);
+        }
+        let values = clock.bind_parameters(&self.plan.parameters, &self.parameters);
+        self.parameters = values.map_err(|own| Error::from_arguments(&self.plan.name, own))?.into();
+        if let Some(row_count) = find_limit(&self.plan.parameters, &self.parameters) {
+            let plan = Arc::make_mut(&mut self.plan);
+            match &mut plan.output {
+                Output::Rows { .. } => plan.limit = Some(row_count),
+                Output::Groups { limit, .. } => *limit = Some(row_count),
+            }
+        }
+        Ok(self)
     }
 
     /// The parameters that are not claims.

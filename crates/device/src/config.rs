@@ -25,6 +25,8 @@ pub struct Config {
     pub is_online: bool,
     /// Fresh bytes from a secure random source. A repeated seed repeats the write stream's id.
     pub seed: [u8; 32],
+    /// That of `current_date` and its relatives in a derived query.
+    pub time_zone: muster_plan::TimeZone,
     pub storage: StorageLimits,
     pub faults: Faults,
 }

@@ -70,25 +70,18 @@ impl Definition {
 
     pub fn list_inputs(&self, arguments: &JsonObject) -> Result<Vec<Input>, Error> {
         match self {
-            Self::Derived { parent, .. } => {
-                let mut arguments = arguments.clone();
-                arguments.retain(|name, _| {
-                    parent.parameters.iter().any(|own| !own.is_claim && *own.name == **name)
-                });
-                Ok(vec![(parent.clone(), arguments)])
-            }
+            Self::Derived { parent, .. } => Ok(vec![create_input(parent, arguments)]),
             Self::Composed { plan, parts } => {
                 let parameters = bind_composed_parameters(plan, arguments)?;
                 let select_input = |(index, part): (usize, &Part)| {
-                    let reader = plan.block.find_reader(index).unwrap_or(&plan.block);
+                    let block = plan.get_parent_block();
+                    let reader = block.find_reader(index).unwrap_or(block);
                     let range = (reader.get_row_range(&parameters))
                         .map_err(|error| Error::from_arguments(&plan.name, error))?;
                     let name = part.select_query(range.end);
-                    let part = parts.iter().find(|own| own.name == *name).cloned();
-                    Ok((
-                        part.ok_or_else(|| Error::UnknownQuery(name.to_string()))?,
-                        arguments.clone(),
-                    ))
+                    let part = parts.iter().find(|own| own.name == *name);
+                    let part = part.ok_or_else(|| Error::UnknownQuery(name.to_string()))?;
+                    Ok(create_input(part, arguments))
                 };
                 plan.parts.iter().enumerate().map(select_input).collect()
             }
@@ -96,7 +89,15 @@ impl Definition {
     }
 }
 
-/// A claim is NULL, because only the parts read claims.
+/// `plan` with those of `arguments` that it has a parameter for.
+fn create_input(plan: &Arc<QueryPlan>, arguments: &JsonObject) -> Input {
+    let mut arguments = arguments.clone();
+    arguments
+        .retain(|name, _| plan.parameters.iter().any(|own| !own.is_claim && *own.name == **name));
+    (plan.clone(), arguments)
+}
+
+/// The values of the arguments and claims. A claim is NULL, because only the parts read claims.
 pub(crate) fn bind_composed_parameters(
     plan: &ComposedQuery,
     arguments: &JsonObject,

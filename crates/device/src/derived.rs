@@ -72,6 +72,12 @@ impl Derived {
         }
     }
 
+    /// The next result starts from the retained rows, as after a restart. `binding` has the same plan.
+    pub fn replace_binding(&mut self, binding: Binding) {
+        (self.binding, self.evaluator, self.parent_rows) = (binding, None, Rows::default());
+        self.scans.clear();
+    }
+
     pub fn get_compatibility(&mut self, stored: &QueryPlan) -> Compatibility {
         let compare = || compare_parents(&self.binding.plan, &self.parent_plan, stored);
         *self.compatibilities.entry(stored.id).or_insert_with(compare)

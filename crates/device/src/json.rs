@@ -26,11 +26,15 @@ enum JsonRequest {
         query: String,
         #[serde(default)]
         args: JsonObject,
+        #[serde(default)]
+        is_preload: bool,
     },
     Unsubscribe {
         query: String,
         #[serde(default)]
         args: JsonObject,
+        #[serde(default)]
+        is_preload: bool,
     },
     Mutate {
         mutation: String,
@@ -109,22 +113,28 @@ impl JsonAdapter {
         }
         let request = serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
         let change = match &request {
-            JsonRequest::Subscribe { query, args } => {
+            JsonRequest::Subscribe { query, args, is_preload: false } => {
                 let (key, arguments) = (create_query_key(query, args), args.clone());
                 Some(SubscriptionChange::Start(Subscriber { key, arguments }))
             }
-            JsonRequest::Unsubscribe { query, args } => {
+            JsonRequest::Unsubscribe { query, args, is_preload: false } => {
                 Some(SubscriptionChange::End { key: create_query_key(query, args) })
             }
             _ => None,
         };
         self.requests.push_back((id, change));
         Ok(match request {
-            JsonRequest::Subscribe { query, args } => {
+            JsonRequest::Subscribe { query, args, is_preload: false } => {
                 Request::Subscribe { name: query, arguments: args }
             }
-            JsonRequest::Unsubscribe { query, args } => {
+            JsonRequest::Unsubscribe { query, args, is_preload: false } => {
                 Request::Unsubscribe { name: query, arguments: args }
+            }
+            JsonRequest::Subscribe { query, args, is_preload: true } => {
+                Request::Preload { name: query, arguments: args }
+            }
+            JsonRequest::Unsubscribe { query, args, is_preload: true } => {
+                Request::EndPreload { name: query, arguments: args }
             }
             JsonRequest::Mutate { mutation, args } => {
                 Request::Mutate { name: mutation, arguments: args }

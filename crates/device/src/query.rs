@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use muster_overlay::{Composition, Overlay, OverlayError};
-use muster_plan::{ComposedQuery, Name, QualifiedName, QueryPlan, Type, Value};
+use muster_plan::{ComposedQuery, DeviceClock, Name, QualifiedName, QueryPlan, Type, Value};
 use muster_protocol::{
     Digest, EntryChange, MembershipChange, MembershipUpdate, Position, SubscriptionId, apply_patch,
 };
@@ -36,6 +36,8 @@ pub(crate) struct Query {
     pub name: Name,
     pub arguments: Arc<JsonObject>,
     pub subscriber_count: usize,
+    /// See [`crate::Request::Preload`].
+    pub preload_count: usize,
     /// The derived and composed queries that read this one.
     pub dependent_count: usize,
     /// The earlier versions that read this one. They alone do not make it subscribe.
@@ -148,6 +150,7 @@ impl Query {
             name: name.into(),
             arguments: Arc::new(arguments),
             subscriber_count: 0,
+            preload_count: 0,
             dependent_count: 0,
             reader_count: 0,
             earlier_id: None,
@@ -187,7 +190,12 @@ impl Query {
 
     /// False for an earlier version, and for a query that only those read. Neither has a target.
     pub fn is_used(&self) -> bool {
-        self.subscriber_count + self.dependent_count > 0
+        self.is_requested() || self.dependent_count > 0
+    }
+
+    /// Whether the application has subscribed to it or preloads it.
+    pub fn is_requested(&self) -> bool {
+        self.subscriber_count + self.preload_count > 0
     }
 
     /// Whether it is derived or composed.
@@ -439,6 +447,16 @@ pub(crate) struct Composed {
 }
 
 impl Composed {
+    /// If a parameter changes, the next result is computed anew, as after a restart.
+    pub fn set_clock(&mut self, clock: DeviceClock) {
+        if let Ok(values) = clock.bind_parameters(&self.plan.parameters, &self.parameters)
+            && values != self.parameters
+        {
+            self.parameters = values;
+            (self.composition, self.part_rows) = Default::default();
+        }
+    }
+
     /// The part whose rows are the result, if that can be a large set.
     pub fn find_set_part_id(&self) -> Option<QueryId> {
         self.part_ids.first().copied().filter(|_| self.can_be_large_set)
@@ -446,15 +464,17 @@ impl Composed {
 
     pub fn new(
         plan: &Arc<ComposedQuery>,
-        arguments: &JsonObject,
+        (arguments, clock): (&JsonObject, DeviceClock),
         inputs: &[Input],
         part_ids: &[QueryId],
     ) -> Result<Self, Error> {
         let columns = plan.columns.iter().map(|own| (own.name.clone(), own.value_type.clone()));
+        let values =
+            clock.bind_parameters(&plan.parameters, &bind_composed_parameters(plan, arguments)?);
         Ok(Self {
             columns: columns.collect(),
             plan: plan.clone(),
-            parameters: bind_composed_parameters(plan, arguments)?,
+            parameters: values.map_err(|error| Error::from_arguments(&plan.name, error))?,
             part_ids: part_ids.into(),
             can_be_large_set: inputs.first().is_some_and(|(own, _)| plan.can_be_large_set(own)),
             part_plans: inputs.iter().map(|(plan, _)| plan.clone()).collect(),

@@ -20,6 +20,15 @@ pub enum Request {
         name: String,
         arguments: JsonObject,
     },
+    /// Keeps a query up to date and in the store, without notifications. Preloads are counted too.
+    Preload {
+        name: String,
+        arguments: JsonObject,
+    },
+    EndPreload {
+        name: String,
+        arguments: JsonObject,
+    },
     /// A transaction is such a request too: see [`Self::from_transaction`].
     Mutate {
         name: String,

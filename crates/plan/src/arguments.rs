@@ -60,7 +60,7 @@ fn is_member(claims: &JsonObject, name: &str) -> bool {
     })
 }
 
-/// The values of the parameters that are not claims, in plan order.
+/// The values of the parameters that are arguments, in plan order.
 pub fn parse_arguments(
     parameters: &[Parameter],
     arguments: &JsonObject,
@@ -68,7 +68,7 @@ pub fn parse_arguments(
     if get_raw_text(arguments).is_some() {
         return Err(ArgumentError::InvalidNames);
     }
-    let parameters = parameters.iter().filter(|parameter| !parameter.is_claim);
+    let parameters = parameters.iter().filter(|parameter| parameter.is_argument());
     let is_unexpected =
         |name: &&String| !parameters.clone().any(|parameter| *parameter.name == ***name);
     if let Some(name) = arguments.keys().find(is_unexpected) {
@@ -161,19 +161,20 @@ impl MutationPlan {
     }
 }
 
-/// The values of all parameters. `arguments` may come from a device, so each one is checked.
+/// The values of the arguments and claims. `arguments` may come from a device, so each one is checked.
 pub fn bind_parameters(
     parameters: &[Parameter],
     arguments: Vec<Value>,
     claims: &JsonObject,
 ) -> Result<Vec<Value>, ArgumentError> {
-    let expected = parameters.iter().filter(|parameter| !parameter.is_claim).count();
+    let expected = parameters.iter().filter(|parameter| parameter.is_argument()).count();
     if arguments.len() != expected {
         return Err(ArgumentError::WrongCount { expected, actual: arguments.len() });
     }
     let mut values = arguments;
-    for (index, parameter) in parameters.iter().enumerate() {
-        let Parameter { name, value_type, is_claim, has_literal_dots } = parameter;
+    for (index, parameter) in parameters.iter().filter(|own| own.device_value.is_none()).enumerate()
+    {
+        let Parameter { name, value_type, is_claim, has_literal_dots, .. } = parameter;
         if *is_claim {
             let json =
                 claims.get(&**name).filter(|_| !(*has_literal_dots && is_member(claims, name)));

@@ -66,6 +66,9 @@ pub struct Parameter {
     /// The dots in the claim's name do not select a member, as in a policy's `->> 'a.b'`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_literal_dots: bool,
+    /// The device computes the value. A device of 0.3.0 refuses the query, for a missing argument.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device_value: Option<Box<crate::DeviceValue>>,
 }
 
 impl Parameter {
@@ -106,6 +109,12 @@ impl Catalog {
         self.composed_queries.iter().find(|query| &*query.name == name)
     }
 
+    /// The composed query `name`, and those that are derived from it.
+    pub fn iter_composed_queries(&self, name: &str) -> impl Iterator<Item = &Arc<ComposedQuery>> {
+        let queries = self.composed_queries.iter();
+        queries.filter(move |own| &*own.name == name || own.find_parent_name() == Some(name))
+    }
+
     pub fn list_output_columns(&self, name: &str) -> Option<Vec<(Name, Type)>> {
         let Some(query) = self.find_composed_query(name) else {
             return Some(self.find_query(name)?.get_output_columns());
@@ -119,7 +128,10 @@ impl Catalog {
 
     /// The plan of the query `name`, or those of its parts.
     pub fn iter_parts(&self, name: &str) -> impl Iterator<Item = &Arc<QueryPlan>> {
-        self.queries.iter().filter(move |plan| plan.get_definition_name() == name)
+        let parent_name = self.find_composed_query(name).and_then(|own| own.find_parent_name());
+        self.queries
+            .iter()
+            .filter(move |own| own.get_definition_name() == parent_name.unwrap_or(name))
     }
 
     pub fn iter_secured_tables(

@@ -17,7 +17,7 @@ pub const PART_SEPARATOR: char = '#';
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ComposedQuery {
     pub name: Name,
-    /// Every part has the same ones. Only parts read claims.
+    /// Those of every part, and then a derived query's own. Only parts read claims.
     pub parameters: Vec<Parameter>,
     pub columns: Vec<Column>,
     pub parts: Vec<Part>,
@@ -151,6 +151,20 @@ pub enum WindowFunction {
 }
 
 impl ComposedQuery {
+    /// The composed query from which this one is derived. Both have the same parts.
+    pub fn find_parent_name(&self) -> Option<&str> {
+        let (name, _) = self.parts.first()?.queries.first()?.0.split_once(PART_SEPARATOR)?;
+        (*name != *self.name).then_some(name)
+    }
+
+    /// The block of the query that has defined the parts.
+    pub fn get_parent_block(&self) -> &Block {
+        match &self.block.input {
+            BlockInput::Union(blocks) if self.find_parent_name().is_some() => &blocks[0],
+            _ => &self.block,
+        }
+    }
+
     /// Whether its rows are those of its first part, whose plan is `plan`, in the same order. That part
     /// can then be a large set.
     pub fn can_be_large_set(&self, plan: &QueryPlan) -> bool {

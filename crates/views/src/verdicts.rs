@@ -69,6 +69,7 @@ fn create_plan(
                     value_type: value_type.clone(),
                     is_claim: true,
                     has_literal_dots: false,
+                    device_value: None,
                 },
                 Expr::Compare { comparison, left, right },
             )

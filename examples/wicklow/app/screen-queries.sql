@@ -11,6 +11,12 @@ SELECT id, started_at, hold_reason, updated_at
 FROM jobs
 WHERE technician_id = :auth_technician_id AND status IN ('assigned', 'in_progress', 'on_hold');
 
+-- name: my_jobs_today
+-- A derived query has the tablet's date, so it advances at midnight without a connection.
+SELECT * FROM my_open_job_details
+WHERE scheduled_start >= current_date AND scheduled_start < current_date + 1
+ORDER BY scheduled_start, id;
+
 -- name: my_job_tasks
 -- Closed jobs count too, so that their checklists open offline.
 SELECT id, job_id, step_number, label, is_required, reading, completed_at
@@ -55,7 +61,7 @@ SELECT id, site_id, category, model, serial_number, location, is_retired
 FROM all_region_assets
 WHERE serial_number ILIKE :pattern OR model COLLATE "C" ILIKE :pattern
 ORDER BY id
-LIMIT 30;
+LIMIT :row_count;
 
 -- name: whole_asset_history
 SELECT id, job_number, serviced_on, kind, outcome, summary

@@ -147,6 +147,16 @@ impl CoreClient {
         Ok(Arc::new(CoreSubscription { subscription, taken: Mutex::default() }))
     }
 
+    pub async fn preload_query(
+        &self,
+        name: String,
+        arguments: HashMap<String, CoreValue>,
+    ) -> Result<Arc<CorePreload>, CoreError> {
+        let _preload =
+            self.client.preload_query(&name, encode_arguments(&name, arguments)?).await?;
+        Ok(Arc::new(CorePreload { _preload }))
+    }
+
     pub async fn mutate(
         &self,
         name: String,
@@ -234,6 +244,12 @@ impl CoreClient {
     pub async fn close_store(&self) {
         self.client.close().await;
     }
+}
+
+/// Destroying it ends the preload.
+#[derive(uniffi::Object)]
+pub struct CorePreload {
+    _preload: muster_client::Preload,
 }
 
 /// Destroying it unsubscribes.

@@ -242,7 +242,28 @@ export class Client {
     values: NoInfer<Arguments>,
     listener: (result: QueryResult<Columns>) => void,
   ): () => void {
-    const target = createTarget(query, values);
+    return this.addListener(createTarget(query, values), listener);
+  }
+
+  /**
+   * Keeps a query up to date until the returned function is called, so that it and its derived
+   * queries open offline. No row is sent to the page. If the store refuses the query, as for an
+   * invalid argument, `onError` gets the message. By default that is reported as an uncaught error.
+   */
+  preloadQuery<Arguments extends object>(
+    query: Query<Arguments>,
+    values: NoInfer<Arguments>,
+    onError = (message: string) => this.platform.reportError(new Error(message)),
+  ): () => void {
+    return this.addListener({ ...createTarget(query, values), is_preload: true }, (result) => {
+      if (result.status === 'error' && !this.lifetime.signal.aborted) onError(result.error);
+    });
+  }
+
+  private addListener<Columns extends object>(
+    target: QueryTarget,
+    listener: (result: QueryResult<Columns>) => void,
+  ): () => void {
     const key = JSON.stringify(target);
     const existing = this.queries.get(key);
     const live: LiveQuery = existing ?? { target, listeners: new Set(), result: LOADING_RESULT };
@@ -578,6 +599,7 @@ export class Client {
     const handleResponse = ({ result, error }: Response) => {
       query.queryId = result?.queryId;
       if (result) this.setResult(query, replaceRows(query.result.rows, result));
+      else if (!error) query.result = LOADING_RESULT;
       if (!error) return;
       // The token lacks a claim that it had when the rows were confirmed.
       const lacksClaim = error.code === 'invalid_arguments' && /\bclaim "/.test(error.message);

@@ -32,6 +32,8 @@ export interface ResultChange {
 export interface QueryTarget {
   readonly query: string;
   readonly args: JsonObject;
+  /** The subscription has no results. */
+  readonly is_preload?: boolean | undefined;
 }
 
 /** The requests of the device's JSON adapter. */

@@ -15,6 +15,7 @@ import {
 import { isAvailable } from './attachments.js';
 import type { Client } from './client.js';
 import type { Mutation, NoArguments, Query } from './definitions.js';
+import { LOADING_RESULT } from './results.js';
 import type { AttachmentStatus, QueryResult, Rejection, SavedWrite, SyncStatus } from './state.js';
 import { encodeArguments } from './values.js';
 
@@ -30,26 +31,91 @@ export function useClient(): Client {
   return client;
 }
 
+export interface QueryOptions {
+  /** While the query is `loading` for new arguments, the result has the rows of the previous ones. */
+  readonly keepPreviousRows?: boolean;
+}
+
+/** With `hasPreviousRows`, the status is `loading`, and the rows still follow their own query. */
+export type HookResult<Columns extends object> = QueryResult<Columns> & {
+  readonly hasPreviousRows?: true;
+};
+
 /** The arguments are optional for a query that has none. */
 type ArgumentList<Arguments> = NoArguments extends Arguments
-  ? [values?: Arguments]
-  : [values: Arguments];
+  ? [values?: Arguments, options?: QueryOptions]
+  : [values: Arguments, options?: QueryOptions];
+
+/** `json` has the encoded arguments. Without it, nothing is subscribed. */
+function useResult<Columns extends object>(
+  client: Client,
+  query: Query<object, Columns>,
+  json: string | undefined,
+): QueryResult<Columns> {
+  const { subscribe, getResult } = useMemo(() => {
+    const values = json === undefined ? undefined : (JSON.parse(json) as object);
+    return {
+      subscribe: (listener: () => void) =>
+        values ? client.subscribe(query, values, listener) : () => {},
+      getResult: () => (values ? client.getResult(query, values) : LOADING_RESULT),
+    };
+  }, [client, query, json]);
+  return useSyncExternalStore(subscribe, getResult);
+}
 
 /** Arguments are compared by value. Results that changed together render together. */
 export function useQuery<Arguments extends object, Columns extends object>(
   query: Query<Arguments, Columns>,
-  ...[values]: ArgumentList<NoInfer<Arguments>>
-): QueryResult<Columns> {
+  ...[values, options]: ArgumentList<NoInfer<Arguments>>
+): HookResult<Columns> {
   const client = useClient();
   const json = JSON.stringify(encodeArguments(values ?? {}));
-  const { subscribe, getResult } = useMemo(() => {
-    const encoded = JSON.parse(json) as Arguments;
-    return {
-      subscribe: (listener: () => void) => client.subscribe(query, encoded, listener),
-      getResult: () => client.getResult(query, encoded),
-    };
-  }, [client, query, json]);
-  return useSyncExternalStore(subscribe, getResult);
+  const result = useResult(client, query, json);
+  // The last arguments that were not `loading`.
+  const [loaded, setLoaded] = useState({ client, name: query.name, json });
+  const keepsRows = options?.keepPreviousRows === true;
+  const isSameQuery = loaded.client === client && loaded.name === query.name;
+  if (keepsRows && (!isSameQuery || (loaded.json !== json && result.status !== 'loading'))) {
+    setLoaded({ client, name: query.name, json });
+  }
+  const isWaiting = keepsRows && isSameQuery && loaded.json !== json && result.status === 'loading';
+  const previous = useResult(client, query, isWaiting ? loaded.json : undefined);
+  return useMemo(() => {
+    const { rows, rowCount, hasMoreRows, isAwaitingConfirmation } = previous;
+    if (rows.length === 0) return result;
+    return { ...result, rows, rowCount, hasMoreRows, isAwaitingConfirmation, hasPreviousRows: true };
+  }, [result, previous]);
+}
+
+export type InfiniteResult<Columns extends object> = HookResult<Columns> & {
+  /** Asks for one more page. It does nothing while the result is `loading`, or has no more rows. */
+  readonly loadMoreRows: () => void;
+};
+
+/**
+ * Follows the first pages of a query with `LIMIT :parameter`, as one result, so that no row is missed
+ * or repeated between pages. `getArguments` puts `rowCount` in that parameter. When any other
+ * argument changes, the list returns to one page. It keeps the previous rows while it loads.
+ */
+export function useInfiniteQuery<Arguments extends object, Columns extends object>(
+  query: Query<Arguments, Columns>,
+  getArguments: (rowCount: number) => NoInfer<Arguments>,
+  { pageSize }: { readonly pageSize: number },
+): InfiniteResult<Columns> {
+  if (!Number.isSafeInteger(pageSize) || pageSize < 1) {
+    throw new RangeError(`pageSize is ${pageSize}; expected a positive integer`);
+  }
+  const key = JSON.stringify([query.name, encodeArguments(getArguments(pageSize))]);
+  const [list, setList] = useState({ key, rowCount: pageSize });
+  if (list.key !== key) setList({ key, rowCount: pageSize });
+  const rowCount = list.key === key ? list.rowCount : pageSize;
+  const values: object = getArguments(rowCount);
+  const result = useQuery<object, Columns>(query, values, { keepPreviousRows: true });
+  const canLoad = result.hasMoreRows && result.status !== 'loading';
+  const loadMoreRows = useCallback(() => {
+    if (canLoad) setList({ key, rowCount: rowCount + pageSize });
+  }, [canLoad, key, rowCount, pageSize]);
+  return useMemo(() => ({ ...result, loadMoreRows }), [result, loadMoreRows]);
 }
 
 /** Returns a stable function that calls `Client.mutate`. */

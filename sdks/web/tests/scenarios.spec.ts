@@ -12,7 +12,7 @@ import { openClient, reopenClient, test } from './support/page.ts';
 
 type Step = { error?: string } & (
   | { op: 'run_sql'; sql: string }
-  | { op: 'subscribe'; query: string }
+  | { op: 'subscribe' | 'preload'; query: string }
   | { op: 'set_online'; online: boolean }
   | { op: 'mutate'; mutation: string; args: Record<string, unknown> }
   | { op: 'restart_offline' | 'acknowledge_rejections' | 'wait_for_sync' }
@@ -46,6 +46,8 @@ async function runStep({ client }: { client: Client }, step: Step): Promise<unkn
     switch (step.op) {
       case 'subscribe':
         return void client.subscribe({ kind: 'query', name: step.query }, {}, () => {});
+      case 'preload':
+        return void client.preloadQuery({ kind: 'query', name: step.query }, {});
       case 'set_online':
         return await client.setOnline(step.online);
       case 'mutate':

@@ -122,6 +122,7 @@ impl World {
             catalog: Some(self.application.versions[self.devices[index].version].catalog.clone()),
             is_online: !self.devices[index].is_offline,
             seed: self.rng.random(),
+            time_zone: |_| 0,
             storage: StorageLimits { reserved_size: 0, ..StorageLimits::default() },
             faults: self.options.device_faults,
         };

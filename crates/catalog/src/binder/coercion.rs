@@ -39,13 +39,22 @@ impl Binder<'_> {
             return Err(create_overload_problem("the cast", line));
         }
         if !can_cast(&from, target) {
-            if let Some(cast) = self.bind_write_cast(&expr, &from, target) {
+            let cast = self.bind_device_cast(&expr, &from, target);
+            if let Some(cast) = cast.or_else(|| self.bind_write_cast(&expr, &from, target)) {
                 return Ok(cast);
             }
             let message =
                 format!("the cast from {} to {} is not supported", from.to_sql(), target.to_sql());
-            let fix = "use a value of the target type; a cast that depends on the session's time \
-                       zone or formats cannot be evaluated on a device";
+            let fix = match (&from, target) {
+                (Type::TimestampTz, Type::Date) if self.formulas.is_some() => {
+                    "compare the column with the day's bounds, as in due_at >= current_date AND \
+                     due_at < current_date + 1"
+                }
+                _ => {
+                    "use a value of the target type; a cast that depends on the session's time zone \
+                     or formats cannot be evaluated on a device"
+                }
+            };
             return Err(Problem::unsupported(line, message, fix));
         }
         if let Expr::Literal(value, _) = &expr

@@ -117,7 +117,8 @@ impl Binder<'_> {
             }
             NodeKind::Call(name, arguments) => {
                 let arguments = self.bind_list(arguments)?;
-                match self.bind_clock_call(name, &arguments, line) {
+                let device_value = self.bind_device_call(name, &arguments, line)?;
+                match device_value.or_else(|| self.bind_clock_call(name, &arguments, line)) {
                     Some(typed) => Ok(typed),
                     None => self.bind_any_call(name, arguments, line),
                 }
@@ -220,7 +221,8 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (name, line) = (operator.to_sql(), right.line);
         let format_sql = |operands: &[String]| operands.join(&format!(" {name} "));
-        let operands = [left, right];
+        let mut operands = [left, right];
+        self.unify_time_types(&mut operands, |own, all| own.is_overloaded(name, all, format_sql))?;
         let resolution = self.resolve_comparison(operator, &operands[0], &operands[1]);
         let resolution = self.exclude_overload(resolution, name, &operands, format_sql);
         if resolution.is_err() && self.can_delegate() {
@@ -577,7 +579,7 @@ fn create_function_problem(name: &str, arguments: &[Typed], line: usize) -> Prob
     let (message, fix) = match name {
         _ if CLOCK_FUNCTIONS.contains(&name) => (
             format!("{name} changes without any change to a row"),
-            "use now() or current_date in a query of tables, or pass the time as a parameter",
+            "use now() or current_date in a query, or pass the time as a parameter",
         ),
         _ => (
             format!("{name}({}) is not supported", describe_types(arguments)),

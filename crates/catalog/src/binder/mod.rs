@@ -7,6 +7,7 @@ mod clock;
 mod coercion;
 mod collation;
 mod delegation;
+mod device_clock;
 mod device_form;
 mod expression;
 mod from;
@@ -109,6 +110,8 @@ pub(crate) struct Binder<'a> {
     pub subject_parameter: Option<usize>,
     /// It binds a [`muster_plan::Statement::device_form`].
     pub is_device_form: bool,
+    /// Those of the last parameters, which the device computes. `None` outside a derived query.
+    pub formulas: Option<Vec<muster_plan::Formula>>,
 }
 
 impl Typed {
@@ -162,6 +165,7 @@ impl<'a> Binder<'a> {
             clock_type: None,
             subject_parameter: None,
             is_device_form: false,
+            formulas: None,
         }
     }
 

@@ -29,7 +29,7 @@ use crate::binder::Relation;
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Problem, Result};
 use crate::query::{CompiledQuery, check_name};
-use crate::schema::Schema;
+use crate::schema::{ColumnSchema, Schema};
 use crate::syntax::{Node, NodeKind, Select, SelectItem};
 
 struct Composer<'r, 'a> {
@@ -79,12 +79,19 @@ pub(crate) fn has_one_row_at_most(schema: &Schema, select: &Select) -> bool {
         && joins::Joins::new(schema, select).has_one_row_at_most()
 }
 
-/// Returns the query and the queries of its parts, whose ids are not assigned yet.
+pub(crate) struct CompiledComposition {
+    pub query: ComposedQuery,
+    /// Their ids are not assigned yet.
+    pub parts: Vec<CompiledQuery>,
+    /// The parent of its derived queries.
+    pub result: CompiledQuery,
+}
+
 pub(crate) fn compile_composed_query<'a>(
     schema: &'a Schema,
     definition: &ParsedDefinition,
     references: &mut References<'a>,
-) -> Result<(ComposedQuery, Vec<CompiledQuery>)> {
+) -> Result<CompiledComposition> {
     compose_query(schema, definition, references, GuardMode::Device)
         .or_else(|_| compose_query(schema, definition, references, GuardMode::Parts))
 }
@@ -94,7 +101,7 @@ fn compose_query<'a>(
     definition: &ParsedDefinition,
     references: &mut References<'a>,
     guard_mode: GuardMode,
-) -> Result<(ComposedQuery, Vec<CompiledQuery>)> {
+) -> Result<CompiledComposition> {
     let mut select = definition.get_select()?.clone();
     let relations = names::qualify_names(schema, &mut select)?;
     definition.check_annotations(&Vec::from_iter(&relations))?;
@@ -138,11 +145,15 @@ fn compose_query<'a>(
     }
     let parameters = definition.create_parameters(&parameter_types)?;
     queries.iter_mut().for_each(|query| query.plan.parameters.clone_from(&parameters));
-    let columns = names.into_iter().zip(columns).map(|(name, column)| Column {
-        name,
-        value_type: column.value_type.expect("a result column has a type"),
-        is_nullable: column.is_nullable,
+    let columns = names.into_iter().zip(columns).map(|(name, own)| ColumnSchema { name, ..own });
+    let name = definition.source.name.as_str();
+    let result = CompiledQuery::from_composed_result(&queries[0], name, columns.collect());
+    let columns = result.plan.fields.iter().map(|field| Column {
+        name: field.name.clone(),
+        value_type: field.value_type.clone(),
+        is_nullable: field.is_nullable,
     });
-    let name = definition.source.name.as_str().into();
-    Ok((ComposedQuery { name, parameters, columns: columns.collect(), parts, block }, queries))
+    let columns = columns.collect();
+    let query = ComposedQuery { name: name.into(), parameters, columns, parts, block };
+    Ok(CompiledComposition { query, parts: queries, result })
 }

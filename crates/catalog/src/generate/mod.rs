@@ -151,8 +151,11 @@ fn describe_query(catalog: &Catalog, plan: &QueryPlan) -> Definition {
 }
 
 fn describe_composed_query(catalog: &Catalog, query: &ComposedQuery) -> Definition {
-    let nullable =
+    let mut nullable =
         find_null_tests(catalog.iter_parts(&query.name).flat_map(|plan| plan.iter_expressions()));
+    if query.find_parent_name().is_some() {
+        nullable.extend(find_null_tests(query.block.filter.iter().chain(&query.block.columns)));
+    }
     let columns = query.columns.iter().cloned().map(|own| Member {
         name: own.name,
         value_type: own.value_type,
@@ -195,7 +198,7 @@ fn describe_arguments(
     nullable: &[usize],
     attachments: &[usize],
 ) -> Vec<Member> {
-    let arguments = parameters.iter().enumerate().filter(|(_, parameter)| !parameter.is_claim);
+    let arguments = parameters.iter().enumerate().filter(|(_, parameter)| parameter.is_argument());
     let members = arguments.map(|(index, Parameter { name, value_type, .. })| Member {
         name: name.clone(),
         value_type: value_type.clone(),

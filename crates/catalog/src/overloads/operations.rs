@@ -89,7 +89,7 @@ pub(super) fn list_operations(catalog: &Catalog, name: &str) -> Vec<Operation> {
         let parents = catalog.queries.iter().filter(|other| Some(other.id) == plan.parent);
         parents.chain([plan]).for_each(|plan| add_plan(plan, &mut operations));
     }
-    if let Some(query) = catalog.find_composed_query(name) {
+    for query in catalog.iter_composed_queries(name) {
         query.block.visit_items(&mut |item| match item {
             BlockItem::Expression(root) => add_expression(root, None, &mut operations),
             BlockItem::Aggregate(aggregate) => operations.push(Operation {

@@ -16,6 +16,7 @@ use muster_plan::{
     Source, Table, Type,
 };
 
+pub(crate) use self::derived::compose_derived_query;
 pub(crate) use self::hashing::plan_hashing;
 use self::output::OutputPlan;
 pub(crate) use self::output::check_name;
@@ -57,6 +58,21 @@ impl CompiledQuery {
             restriction: Restriction::None,
         }
     }
+
+    /// What a derived query reads of a composed query with the result `columns`. Only the fields and
+    /// parameters of its plan have a meaning.
+    pub fn from_composed_result(part: &Self, name: &str, columns: Vec<ColumnSchema>) -> Self {
+        let fields = columns.iter().enumerate().map(|(column, own)| muster_plan::Field {
+            name: own.name.clone(),
+            expr: Expr::Column(ColumnRef { source: 0, column }),
+            value_type: own.value_type.clone().expect("a result column has a type"),
+            is_nullable: own.is_nullable,
+        });
+        let (fields, key_fields) = (fields.collect(), Vec::new());
+        let plan = QueryPlan { name: name.into(), fields, key_fields, ..part.plan.clone() };
+        let result_table = TableSchema::from_columns(QualifiedName::new("", name), columns);
+        Self { result_table, ..Self::from_reexecuted_plan(plan) }
+    }
 }
 
 /// The parameters of `definition` must start with those of `parent`. Adds the columns on which
@@ -75,7 +91,7 @@ pub(crate) fn compile_query<'a>(
     }
     let mut query =
         compile_select(schema, definition, select, parent, &mut parameter_types, references)?;
-    query.plan.parameters = definition.create_parameters(&parameter_types)?;
+    query.plan.parameters.splice(..0, definition.create_parameters(&parameter_types)?);
     if query.plan.spare_count.is_some() && (query.plan.limit.is_none() || parent.is_some()) {
         let message =
             format!("\"-- {SPARE_ROWS}:\" applies only to a query of table rows with LIMIT");
@@ -88,7 +104,7 @@ pub(crate) fn compile_query<'a>(
     Ok(query)
 }
 
-/// Like [`compile_query`], but it leaves the plan without parameters, and adds to `parameter_types`.
+/// Like [`compile_query`], but it leaves the plan without the declared parameters, and adds to `parameter_types`.
 pub(crate) fn compile_select<'a>(
     schema: &'a Schema,
     definition: &ParsedDefinition,
@@ -104,6 +120,7 @@ pub(crate) fn compile_select<'a>(
     let annotations = &definition.annotations;
     let parent_table = parent.map(|parent| &parent.result_table);
     let mut binder = Binder::new(schema, Mode::Query, parent_table, parameter_types.clone());
+    binder.formulas = parent.map(|_| Vec::new());
     let block = binder.open_block(&select.from, select.condition.as_ref())?;
     if parent.is_some() && binder.relations.len() > 1 {
         let message = "a derived query cannot have a join or a subquery";
@@ -175,6 +192,8 @@ pub(crate) fn compile_select<'a>(
     };
     if parent.is_some() {
         derived::check_device_evaluation(&plan, select.line)?;
+        let formulas = binder.formulas.take().unwrap_or_default();
+        plan.parameters = derived::create_device_parameters(&plan, formulas, parameter_types);
     } else {
         plan.hashing = plan_hashing(&plan, &declared_sources);
         hashing::check_sort_fields(&plan, &sort_fields, &declared_sources, &input_sources)?;

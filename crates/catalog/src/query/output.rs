@@ -1,8 +1,8 @@
 //! Plans the fields, order, limit and groups of a query.
 
 use muster_plan::{
-    Collation, ColumnRef, Expr, Field, GroupColumn, GroupValue, Name, Output, QueryPlan, SortKey,
-    Type,
+    Collation, ColumnRef, Expr, Field, Formula, GroupColumn, GroupValue, LIMIT_MAX, Name, Output,
+    QueryPlan, SortKey, Type,
 };
 
 use crate::annotations::{INPUTS, NameList, format_table_name};
@@ -45,7 +45,13 @@ pub(super) fn plan_output(
         let message = "a derived query cannot have DISTINCT, HAVING or OFFSET";
         return Err(Problem::new(select.line, message, "select from the table"));
     }
-    let mut limit = select.limit.as_ref().map(parse_limit).transpose()?.flatten();
+    let is_computed = |node: &&Node| {
+        parent.is_some() && node.contains(|kind| matches!(kind, NodeKind::Parameter(_)))
+    };
+    let mut limit = match select.limit.as_ref().filter(is_computed) {
+        Some(node) => bind_limit(binder, node).map(|()| None)?,
+        None => select.limit.as_ref().map(parse_limit).transpose()?.flatten(),
+    };
     let mut builder = OutputBuilder { binder, inputs, fields: Vec::new(), collations: Vec::new() };
     let is_count = |item: &SelectItem| {
         matches!(
@@ -331,8 +337,19 @@ fn find_output_column(node: &Node, names: &[Name]) -> Result<Option<usize>> {
     }
 }
 
+/// Adds the parameter from which a device sets the LIMIT of a derived query.
+fn bind_limit(binder: &mut Binder, node: &Node) -> Result<()> {
+    let typed = binder.bind(node)?;
+    if typed.expr.has_column() {
+        let fix = "pass the number as a parameter";
+        return Err(Problem::new(node.line, "LIMIT cannot read a column", fix));
+    }
+    let row_count = binder.coerce(typed, &Type::Int8)?;
+    binder.add_formula(Formula::Limit(row_count), Type::Int8);
+    Ok(())
+}
+
 fn parse_limit(node: &Node) -> Result<Option<u32>> {
-    const LIMIT_MAX: u32 = 1_000_000_000;
     match &node.kind {
         NodeKind::Null => Ok(None),
         NodeKind::Number(digits) if matches!(digits.parse(), Ok(1..=LIMIT_MAX)) => {

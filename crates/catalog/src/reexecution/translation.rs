@@ -588,6 +588,7 @@ impl<'a, 't> Translator<'a, 't> {
             value_type,
             is_claim: true,
             has_literal_dots: name.contains('.'),
+            device_value: None,
         };
         Ok(self.parameters.iter().position(|known| *known == claim).unwrap_or_else(|| {
             self.parameters.push(claim);

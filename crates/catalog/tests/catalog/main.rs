@@ -3,6 +3,7 @@ mod access_declarations;
 mod access_proofs;
 mod access_renaming;
 mod annotations;
+mod derived_queries;
 mod exactness;
 mod guard_order;
 mod mutations;

@@ -49,11 +49,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(arguments.output.print_report(&report, write_report)?);
     };
     let catalogs = load_catalogs(&client).await?;
-    let is_composed = catalogs.last().is_some_and(|own| own.find_composed_query(query).is_some());
-    anyhow::ensure!(
-        !is_composed,
-        "devices compose {query}; inspect one of its parts, such as {query}#0"
-    );
+    if let Some(composed) = catalogs.last().and_then(|own| own.find_composed_query(query)) {
+        let name = composed.find_parent_name().unwrap_or(query);
+        anyhow::bail!("devices compose {query}; inspect one of its parts, such as {name}#0");
+    }
     let mut plans =
         catalogs.iter().rev().filter_map(|catalog| catalog.find_query(query)).peekable();
     let newest =

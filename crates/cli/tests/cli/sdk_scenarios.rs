@@ -39,6 +39,7 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
     let options = create_options(cluster, scenario["owner_id"].as_u64().unwrap());
     let (mut client, mut events) = Client::open_with_events(options.clone()).await.unwrap();
     let mut subscriptions = HashMap::new();
+    let mut preloads = Vec::new();
     for step in scenario["steps"].as_array().unwrap() {
         eprintln!("  {step}");
         let get_text = |name: &str| step[name].as_str().unwrap();
@@ -53,6 +54,10 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
             "subscribe" => {
                 let subscription = client.subscribe(get_text("query"), serde_json::json!({})).await;
                 subscriptions.insert(get_text("query"), subscription.unwrap());
+            }
+            "preload" => {
+                let preload = client.preload_query(get_text("query"), serde_json::json!({})).await;
+                preloads.push(preload.unwrap());
             }
             "set_online" => client.set_online(step["online"] == true).await.unwrap(),
             "mutate" => check_error(

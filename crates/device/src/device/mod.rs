@@ -154,10 +154,10 @@ impl Device {
             (confirmed, [ordinal, state.ordinal], reserve),
             &mut writes,
             (catalog, access.get_active_claims()),
-            (config.storage, config.faults),
+            (config.storage, config.faults, config.time_zone),
             random,
         )?;
-        queries.is_reserve_lent = is_reserve_lent;
+        (queries.now, queries.is_reserve_lent) = (now, is_reserve_lent);
         let attachments_path = append_suffix(&config.store_path, ATTACHMENTS_SUFFIX);
         let mut attachments = Attachments::open(
             attachments_path,

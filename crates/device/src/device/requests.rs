@@ -70,7 +70,7 @@ impl Device {
         let catalog = self.queries.get_catalog();
         let is_waiting = match self.waiting_requests.front()? {
             // It can show `loading` instead, so it does not wait for a second round of attempts.
-            Request::Subscribe { name, .. } => {
+            Request::Subscribe { name, .. } | Request::Preload { name, .. } => {
                 !catalog.is_some_and(|catalog| catalog.has_query(name))
                     && !self.link.dialer.has_every_node_failed()
             }
@@ -120,6 +120,12 @@ impl Device {
             Request::GetStatus => return self.get_status().map(Response::Status),
             Request::Unsubscribe { name, arguments } => {
                 self.update_queries(|queries, _| queries.unsubscribe_query(&name, &arguments))?
+            }
+            Request::Preload { name, arguments } => {
+                self.update_queries(|queries, log| queries.preload_query(log, &name, arguments))?
+            }
+            Request::EndPreload { name, arguments } => {
+                self.update_queries(|queries, _| queries.end_preload(&name, &arguments))?
             }
             Request::AcknowledgeRejection(id) => {
                 self.require_signed_in()?;

@@ -69,7 +69,8 @@ impl Queries {
     /// Whether the store has rows of `query`, or of its parent, that the claims do not cover.
     pub(super) fn has_hidden_rows(&self, query: &Query) -> bool {
         let definition = self.definitions.get(&query.name);
-        let inputs = definition.and_then(|(_, own)| own.list_inputs(&query.arguments).ok());
+        let inputs =
+            definition.and_then(|(_, own)| self.list_shared_inputs(own, &query.arguments).ok());
         let input_keys =
             inputs.iter().flatten().map(|(plan, own)| self.resolve_key(&plan.name, own));
         (input_keys.chain([query.key.clone()]))

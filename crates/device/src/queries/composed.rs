@@ -35,7 +35,8 @@ impl Queries {
         let Query { name, arguments, .. } = &self.by_id[&id];
         let Some((_, definition)) = self.definitions.get(name).cloned() else { return Ok(None) };
         let Definition::Composed { plan, .. } = &*definition else { return Ok(None) };
-        let (inputs, arguments) = (definition.list_inputs(arguments)?, arguments.clone());
+        let (inputs, arguments) =
+            (self.list_shared_inputs(&definition, arguments)?, arguments.clone());
         let mut part_ids = Vec::new();
         let added = inputs.iter().try_for_each(|(part, arguments)| {
             let part_id = self.find_or_add_query(log, &part.name, arguments.clone())?;
@@ -43,11 +44,12 @@ impl Queries {
             part_ids.push(part_id);
             Ok(())
         });
-        let composed = added.and_then(|()| Composed::new(plan, &arguments, &inputs, &part_ids));
+        let composed = added
+            .and_then(|()| Composed::new(plan, (&arguments, self.get_clock()), &inputs, &part_ids));
         // An earlier version may have read one of the parts as a large set.
         let set_part_id = composed.as_ref().ok().and_then(Composed::find_set_part_id);
         for &part_id in part_ids.iter().filter(|&&own| Some(own) != set_part_id) {
-            if self.by_id[&part_id].asks_for_set() {
+            if self.by_id[&part_id].asks_for_set() && plan.find_parent_name().is_none() {
                 self.end_subscription(part_id);
                 let part = self.get_query(part_id);
                 (part.requests_set, part.working_set) = (false, None);
@@ -259,7 +261,13 @@ impl Queries {
 
     /// The status of the part that is furthest from `Current`.
     pub(super) fn get_composed_status(&self, composed: &Composed) -> QueryStatus {
+        let has_set = self.by_id[&composed.part_ids[0]].asks_for_set();
         let own = match (&composed.error, &composed.rows.0) {
+            _ if has_set && composed.plan.find_parent_name().is_some() => QueryStatus::Error {
+                message: "its parent is a large set that reads the server's time; read the time \
+                          in the derived query instead"
+                    .into(),
+            },
             (Some(message), _) => QueryStatus::Error { message: message.clone() },
             (None, None) => QueryStatus::Loading,
             (None, Some(_)) => QueryStatus::Current,

@@ -52,17 +52,21 @@ impl Queries {
         if arguments.is_empty() || values.is_none() || self.ids_by_key.contains_key(&key) {
             return key;
         }
+        let is_equal = |candidate: &String| {
+            *candidate == key || encode_key_arguments(parameters, candidate) == values
+        };
+        self.list_known_keys(name).into_iter().find(is_equal).unwrap_or(key)
+    }
+
+    /// The keys of the open queries `name`, and then those of the stored ones, newest first.
+    pub(super) fn list_known_keys(&self, name: &str) -> Vec<String> {
         let prefix = format!("[{},", serde_json::Value::from(name));
         let open_keys = self.by_id.values().map(|own| &own.key);
         // Loading the query reports a failure of the store.
         let stored_keys = self.store.list_keys(&prefix).unwrap_or_default();
-        let candidates = open_keys.filter(|own| own.starts_with(&prefix)).chain(&stored_keys);
-        let is_equal = |candidate: &&str| {
-            *candidate == key || encode_key_arguments(parameters, candidate) == values
-        };
+        let keys = open_keys.filter(|own| own.starts_with(&prefix)).chain(&stored_keys);
         // The key of a replaced parent ends with the id of its plan.
-        let mut candidates = candidates.map(|own| own.trim_end_matches(|last| last != ']'));
-        candidates.find(is_equal).unwrap_or(&key).to_owned()
+        keys.map(|own| own.trim_end_matches(|last| last != ']').to_owned()).collect()
     }
 }
 

@@ -6,6 +6,7 @@ mod checkpoints;
 mod composed;
 mod confirmations;
 mod derived;
+mod device_clock;
 mod disk_space;
 mod erasure;
 mod evidence;
@@ -14,6 +15,7 @@ mod keys;
 mod memberships;
 mod node_clock;
 mod ordinals;
+mod pages;
 mod result_times;
 mod results;
 mod set_reads;
@@ -33,7 +35,7 @@ use checkpoints::StagedCheckpoint;
 use evidence::Evidence;
 use foldhash::HashMap;
 use muster_overlay::Overlay;
-use muster_plan::{Catalog, DefinitionId, Name, QualifiedName};
+use muster_plan::{Catalog, DefinitionId, Name, QualifiedName, TimeZone};
 use muster_protocol::{ClientMessage, SubscriptionId};
 use node_clock::NodeClock;
 use ordinals::Ordinals;
@@ -51,6 +53,9 @@ use crate::{Error, Event, Faults, JsonObject, MutationId, QueryId, StorageLimits
 pub(crate) struct Queries {
     /// The time of the input that is being handled.
     pub now: Time,
+    time_zone: TimeZone,
+    /// The [`muster_plan::DeviceClock::unix_minute`] that the derived queries reflect.
+    clock_minute: u64,
     random: Random,
     storage_limits: StorageLimits,
     faults: Faults,
@@ -155,11 +160,13 @@ impl Queries {
         (store, [ordinal, mutation_ordinal], reserve): (ConfirmedStore, [u64; 2], Reserve),
         log: &mut WriteLog,
         (catalog, claims): (Option<Catalog>, JsonObject),
-        (storage_limits, faults): (StorageLimits, Faults),
+        (storage_limits, faults, time_zone): (StorageLimits, Faults, TimeZone),
         random: Random,
     ) -> Result<Self, Error> {
         let mut queries = Self {
             now: Time::default(),
+            time_zone,
+            clock_minute: 0,
             random,
             storage_limits,
             faults,
@@ -254,6 +261,7 @@ impl Queries {
             .filter(|_| self.connection.is_some())
             .chain(self.get_status_deadline())
             .chain(self.scan_retry_at)
+            .chain(self.get_clock_deadline())
             .chain(
                 self.connection
                     .iter()

@@ -113,6 +113,7 @@ impl Queries {
 
     /// Computes every result, and recovers from what fails.
     pub(super) fn refresh_results(&mut self, log: &mut WriteLog) {
+        self.advance_clock(log);
         self.compute_results(log);
         // A switch can take away the input of another query's earlier version.
         for _ in 0..2 {
@@ -153,13 +154,16 @@ impl Queries {
     /// Emits one notification with every result whose rows or status changed.
     pub fn publish_results(&mut self, log: &mut WriteLog) {
         self.refresh_results(log);
-        let subscribed = self.by_id.iter().filter(|(_, query)| query.subscriber_count > 0);
+        let requested = self.by_id.iter().filter(|(_, query)| query.is_requested());
         let mut changes = Vec::new();
-        for id in subscribed.map(|(&id, _)| id).collect::<Vec<_>>() {
+        for id in requested.map(|(&id, _)| id).collect::<Vec<_>>() {
+            // A preloaded query keeps its written rows through checkpoints, as one on the screen does.
             let (rows, query) = (self.get_rows(id), &self.by_id[&id]);
-            if !query.shown.as_ref().is_some_and(|shown| {
-                shown.rows.is_same(&rows) && shown.status == self.get_query_status(query)
-            }) {
+            if query.subscriber_count > 0
+                && !query.shown.as_ref().is_some_and(|shown| {
+                    shown.rows.is_same(&rows) && shown.status == self.get_query_status(query)
+                })
+            {
                 let result = self.create_result(id);
                 changes.push(ResultChange {
                     previous: self.get_query(id).shown.replace(result.clone()),

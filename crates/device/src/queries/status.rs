@@ -13,9 +13,9 @@ use crate::{QueryId, QueryStatus, Time};
 const UNSAVED_DURATION_MAX: Duration = Duration::from_secs(10);
 
 impl Queries {
-    /// Whether a subscribed query waits for a node. One that has failed does not.
+    /// Whether a subscribed or preloaded query waits for a node. One that has failed does not.
     pub fn has_unconfirmed_query(&self) -> bool {
-        let subscribed = self.by_id.values().filter(|query| query.subscriber_count > 0);
+        let subscribed = self.by_id.values().filter(|query| query.is_requested());
         subscribed
             .map(|query| self.get_query_status(query))
             .any(|status| !matches!(status, QueryStatus::Current | QueryStatus::Error { .. }))

@@ -40,6 +40,26 @@ impl Queries {
         Ok(Response::Subscribed { result: self.create_result(id), is_shared })
     }
 
+    pub fn preload_query(
+        &mut self,
+        log: &mut WriteLog,
+        name: &str,
+        arguments: JsonObject,
+    ) -> Result<(), Error> {
+        let id = self.find_or_add_query(log, name, arguments)?;
+        self.get_query(id).preload_count += 1;
+        Ok(())
+    }
+
+    pub fn end_preload(&mut self, name: &str, arguments: &JsonObject) -> Result<(), Error> {
+        let id = self.ids_by_alias.get(&create_query_key(name, arguments)).copied();
+        let id = id.filter(|id| self.by_id[id].preload_count > 0);
+        let id = id.ok_or_else(|| Error::NotSubscribed(name.into()))?;
+        self.get_query(id).preload_count -= 1;
+        self.remove_query_if_unused(id);
+        Ok(())
+    }
+
     /// The caller counts itself as a subscriber or a dependent.
     pub fn find_or_add_query(
         &mut self,
@@ -197,7 +217,10 @@ impl Queries {
                     .map(|_| None)
                     .map_err(|error| Error::from_arguments(&plan.name, error))
             }
-            Some(plan) => Binding::from_arguments(plan, &query.arguments, &self.claims).map(Some),
+            Some(plan) => {
+                Binding::from_arguments(plan, &query.arguments, &self.claims, self.get_clock())
+                    .map(Some)
+            }
         }
     }
 

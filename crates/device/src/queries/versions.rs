@@ -36,7 +36,9 @@ impl Queries {
         let Some(catalog) = self.catalog.as_ref().filter(|_| self.has_unsaved_definitions) else {
             return Ok(());
         };
-        let names = Vec::from_iter(catalog.queries.iter().map(|plan| plan.get_definition_name()));
+        let names = catalog.queries.iter().map(|plan| plan.get_definition_name());
+        let names =
+            Vec::from_iter(names.chain(catalog.composed_queries.iter().map(|own| &*own.name)));
         self.store.save_definitions(self.definitions.values(), &names)
     }
 
@@ -293,7 +295,9 @@ impl Queries {
     ) -> Result<bool, Error> {
         let mut earlier = self.by_id[&id].create_earlier_version();
         // The arguments or the claims may not fit this version.
-        let Ok(inputs) = definition.list_inputs(&earlier.arguments) else { return Ok(false) };
+        let Ok(inputs) = self.list_shared_inputs(definition, &earlier.arguments) else {
+            return Ok(false);
+        };
         let mut keys = Vec::new();
         for (plan, arguments) in &inputs {
             let key = self.find_equal_key(&plan.name, &plan.parameters, arguments);
@@ -316,14 +320,26 @@ impl Queries {
         match definition {
             _ if result.is_err() => {}
             Definition::Derived { plan, parent } => {
-                let binding = Binding::from_arguments(plan, &earlier.arguments, &self.claims).ok();
+                let binding = Binding::from_arguments(
+                    plan,
+                    &earlier.arguments,
+                    &self.claims,
+                    self.get_clock(),
+                )
+                .ok();
                 earlier.derived = binding.map(|own| {
                     Box::new(self.load_derived(log, &earlier, own, (input_ids[0], parent.clone())))
                 });
             }
             Definition::Composed { plan, .. } => {
-                earlier.composed =
-                    Composed::new(plan, &earlier.arguments, &inputs, &input_ids).ok().map(Box::new);
+                earlier.composed = Composed::new(
+                    plan,
+                    (&earlier.arguments, self.get_clock()),
+                    &inputs,
+                    &input_ids,
+                )
+                .ok()
+                .map(Box::new);
             }
         }
         // If a successor of its parent lacks a column, the store may still have the parent itself.

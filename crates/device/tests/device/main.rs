@@ -11,6 +11,7 @@ mod hidden_queries;
 mod histories;
 mod requests;
 mod rollbacks;
+mod screens;
 mod script;
 mod sets;
 mod sources;

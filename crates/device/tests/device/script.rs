@@ -68,6 +68,7 @@ impl Script {
             catalog: Some(CATALOG.clone()),
             is_online: true,
             seed: [0; 32],
+            time_zone: |_| 0,
             storage: StorageLimits { reserved_size: 0, ..StorageLimits::default() },
             faults: Faults::default(),
         };

@@ -4,9 +4,13 @@ mod arithmetic;
 mod call;
 mod collections;
 mod datetime;
+mod device_values;
 mod prediction;
 mod text;
 
+pub use self::device_values::{
+    CalendarUnit, DeviceClock, DeviceValue, Formula, LIMIT_MAX, TimeZone, find_limit,
+};
 pub(crate) use self::prediction::{
     build_document, is_document_builder, list_format_arguments, predict_call,
 };

@@ -14,6 +14,7 @@ fn create_parameters() -> [Parameter; 3] {
         value_type,
         is_claim,
         has_literal_dots: false,
+        device_value: None,
     })
 }
 

@@ -80,7 +80,7 @@ pub(super) fn list_requirements(
     for own in derived.map(|own| &**own).chain([plan]) {
         own.iter_expressions().for_each(|expr| add_labels(own.get_definition_name(), expr));
     }
-    if let Some(query) = catalog.find_composed_query(plan.get_definition_name()) {
+    for query in catalog.iter_composed_queries(plan.get_definition_name()) {
         list_block_exprs(&query.block).into_iter().for_each(|expr| add_labels(&query.name, expr));
     }
     requirements

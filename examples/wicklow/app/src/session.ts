@@ -105,7 +105,6 @@ export async function openClient(session: Session): Promise<Client> {
 
 /** Holds the queries of every screen, so that a screen first opened offline has its rows. */
 function keepQueriesSynced(client: Client, session: Session): void {
-  const ignoreResult = () => {};
   for (const query of [
     queries.myProfile,
     queries.myJobTasks,
@@ -120,18 +119,17 @@ function keepQueriesSynced(client: Client, session: Session): void {
     queries.depotTechniciansByName,
     queries.partsBelowReorderLevel,
   ]) {
-    client.subscribe<object, object>(query, {}, ignoreResult);
+    client.preloadQuery<object>(query, {}, console.error);
   }
   client.subscribe(queries.myJobImages, {}, ({ rows }) => {
     client.prefetchAttachments(rows.flatMap((row) => row.hash ?? [])).catch(console.error);
   });
   // The long results load after the first screen has been drawn.
   setTimeout(() => {
-    client.subscribe(queries.depotStockByPartName, {}, ignoreResult);
-    // A derived query holds its parent set in the store, and sends none of its rows to the page.
-    client.subscribe(queries.storedSite, { site_id: 0 }, ignoreResult);
-    client.subscribe(queries.allAssetsByText, { pattern: '%' }, ignoreResult);
-    const history = { history_start: session.historyStart, asset_id: 0 };
-    client.subscribe(queries.wholeAssetHistory, history, ignoreResult);
+    for (const query of [queries.depotStockByPartName, queries.regionSites, queries.allRegionAssets]) {
+      client.preloadQuery<object>(query, {}, console.error);
+    }
+    const history = { history_start: session.historyStart };
+    client.preloadQuery(queries.regionServiceHistory, history, console.error);
   }, 100);
 }

@@ -63,6 +63,8 @@ test('a list is whole, or says that it is not', async ({ tablet, office }) => {
 
   await page.getByRole('link', { name: 'Assets' }).click();
   await expect(page.getByText('There are more than these 30')).toBeVisible();
+  await page.getByRole('button', { name: 'Show more' }).click();
+  await expect(page.locator('.item')).toHaveCount(60);
 
   // Later tests of this worker sign in as those technicians.
   await cluster.runSql(
@@ -96,6 +98,24 @@ test('searches find a job number, a padded code and a retired asset', async ({
   await expect(page.getByRole('alert')).toHaveText('This address is not valid.');
   await page.getByRole('link', { name: 'My jobs' }).click();
   await waitUntilSynced(page, office, 18);
+});
+
+test('the jobs of today are those of the date on the tablet', async ({ tablet, office }) => {
+  // It is about noon in this time zone, so the date does not change during the test.
+  const offsetHours = new Date().getUTCHours() - 12;
+  tablet.timezoneId = `Etc/GMT${offsetHours < 0 ? '' : '+'}${offsetHours}`;
+  const page = await signIn(tablet, office, 18);
+  const jobIds = (await listAssignedJobs(office, 18)).slice(0, 4);
+  await office.cluster.runSql(
+    `UPDATE jobs SET scheduled_start =
+       now() + ('{-14, -10, 10, 14}'::int[])[array_position($1::uuid[], id)] * interval '1 hour'
+     WHERE technician_id = 18 AND status IN ('assigned', 'in_progress', 'on_hold')`,
+    jobIds,
+  );
+  await page.getByRole('button', { name: 'Show only today' }).click();
+  const listShownIds = () =>
+    page.locator('.item').evaluateAll((items) => items.map((item) => item.dataset.job));
+  await expect.poll(listShownIds).toEqual(jobIds.slice(1, 3));
 });
 
 test('no screen scrolls sideways on a narrow tablet', async ({ tablet, office }) => {

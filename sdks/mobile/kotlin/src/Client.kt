@@ -51,6 +51,8 @@ data class QueryResult<R>(
     val hasMoreRows: Boolean = false,
     /** The device cannot decide what one of its writes does to this result until it is confirmed. */
     val isAwaitingConfirmation: Boolean = false,
+    /** The query is `Loading`, and the rows are those of the previous one. See [subscribeKeepingRows]. */
+    val hasPreviousRows: Boolean = false,
 )
 
 /** One open store. After [close], calls and flows fail with the code `closed`. */
@@ -99,6 +101,9 @@ class Client private constructor(internal val core: CoreClient) {
             }
         }
     }
+
+    /** Keeps the query up to date, without converting its rows, until the result is closed or collected as garbage. */
+    suspend fun preloadQuery(query: Query<*>): AutoCloseable = callCore { core.preloadQuery(query.name, query.arguments) }
 
     /** Returns the write's id once it is durable on the device. A cancelled call may still save it. */
     suspend fun mutate(mutation: Mutation): ULong = callCore { core.mutate(mutation.name, mutation.arguments) }

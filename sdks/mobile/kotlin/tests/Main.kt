@@ -30,6 +30,7 @@ fun main(arguments: Array<String>) = runBlocking {
     runTest("the status reports an error that no event accompanies") { testLastError(cluster) }
     runTest("a cancelled opening releases the store") { testCancelledOpening(cluster) }
     runTest("only the current key opens an encrypted store") { testEncryption(cluster) }
+    runTest("a loading query has the live rows of the previous one") { testPreviousRows(cluster) }
     runTest("errors have codes") { testErrors(cluster) }
 }
 
@@ -77,6 +78,23 @@ private suspend fun testValues(cluster: Cluster) = coroutineScope {
         assertEquals("${document ?: "SQL NULL"}|-0", cluster.runSql("SELECT coalesce(document::text, 'SQL NULL'), ratio FROM items WHERE id = $id"))
     }
     assertEquals(true, runCatching { Mutations.CreateItem(id = 1, title = "\ud800") }.exceptionOrNull()?.message?.contains("lone surrogate"))
+    coroutineContext.cancelChildren()
+    client.close()
+}
+
+private suspend fun testPreviousRows(cluster: Cluster) = coroutineScope {
+    cluster.runSql("INSERT INTO items (id, owner_id, title) VALUES (3101, 31, 'a'), (3102, 31, 'b')")
+    val client = cluster.openClient(31)
+    val patterns = MutableStateFlow("a")
+    val results = client.subscribeKeepingRows(patterns.map { Queries.ItemPage(pattern = it, rowCount = 5) }).stateIn(this)
+    results.first { it.status == Current }
+    client.setOnline(false)
+    patterns.value = "b"
+    assertEquals("a", results.first { it.hasPreviousRows }.rows.single().title.getOrNull())
+    client.mutate(Mutations.IncrementCounter(id = 3101))
+    results.first { it.hasPreviousRows && it.rows.single().counter.getOrNull() == 1 }
+    client.setOnline(true)
+    assertEquals("b", results.first { !it.hasPreviousRows }.rows.single().title.getOrNull())
     coroutineContext.cancelChildren()
     client.close()
 }

@@ -16,7 +16,9 @@ suspend fun runScenario(cluster: Cluster, scenario: JsonObject) = coroutineScope
     val ownerId = scenario["owner_id"].asInt
     var client = cluster.openClient(ownerId)
     val results = mutableMapOf<String, StateFlow<QueryResult<String>>>()
+    val preloads = mutableListOf<AutoCloseable>()
     suspend fun closeClient() {
+        preloads.forEach { it.close() }
         coroutineContext.cancelChildren()
         coroutineContext.job.children.forEach { it.join() }
         client.close()
@@ -28,6 +30,7 @@ suspend fun runScenario(cluster: Cluster, scenario: JsonObject) = coroutineScope
             "run_sql" -> cluster.runSql(getText("sql"))
             "subscribe" ->
                 results[getText("query")] = client.subscribe(Query(getText("query"), mapOf(), ::formatRow)).stateIn(this)
+            "preload" -> preloads.add(client.preloadQuery(Query(getText("query"), mapOf(), ::formatRow)))
             "set_online" -> client.setOnline(step["online"].asBoolean)
             "mutate" -> {
                 val arguments = step["args"].asJsonObject.entrySet().associate { it.key to encodeArgument(it.value) }

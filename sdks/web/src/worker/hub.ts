@@ -390,7 +390,8 @@ export class Hub {
     if (operation.op === 'mutate') {
       this.recovery.recordSavedWrite();
     } else if (operation.op === 'subscribe') {
-      const target = { query: operation.query, args: operation.args };
+      const { query, args, is_preload } = operation;
+      const target = { query, args, is_preload };
       const targets = this.subscriptions.get(clientId);
       if (targets) targets.set(getTargetKey(target), target);
       else this.queueUnsubscribe(clientId, target);
@@ -430,8 +431,8 @@ export class Hub {
   }
 }
 
-function getTargetKey({ query, args }: QueryTarget): string {
-  return JSON.stringify([query, args]);
+function getTargetKey({ query, args, is_preload }: QueryTarget): string {
+  return JSON.stringify([query, args, is_preload]);
 }
 
 function convertAttachment({ transferred_size, ...status }: DeviceAttachment): AttachmentStatus {

@@ -32,3 +32,24 @@ SELECT id, summary FROM readings WHERE owner_id = :auth_owner_id ORDER BY id LIM
 
 -- name: my_photos
 SELECT id, hash FROM photos WHERE owner_id = :auth_owner_id ORDER BY id;
+
+-- name: item_totals
+-- inputs: items
+SELECT title, sum(counter) AS total FROM items WHERE owner_id = :auth_owner_id GROUP BY title;
+
+-- name: new_item_total
+SELECT title, total FROM item_totals WHERE title = 'new';
+
+-- name: recent_readings
+SELECT id FROM all_readings WHERE recorded_on BETWEEN current_date - 2 AND current_date + 2;
+
+-- name: device_time
+SELECT now() AS instant, localtimestamp AS local_time FROM items_by_id LIMIT 1;
+
+-- name: items_by_id
+SELECT id, title FROM items WHERE owner_id = :auth_owner_id ORDER BY id;
+
+-- name: item_page
+SELECT id, title, counter FROM items
+WHERE owner_id = :auth_owner_id AND title LIKE :pattern
+ORDER BY id LIMIT :row_count;

@@ -1,10 +1,11 @@
-import { memo } from 'react';
+import { memo, useState } from 'react';
 import { createRoot } from 'react-dom/client';
 
 import * as muster from '@muster/web';
 import {
   MusterProvider,
   useAttachment,
+  useInfiniteQuery,
   useQuery,
   useRejections,
   useSyncStatus,
@@ -15,6 +16,10 @@ const items = muster.defineQuery<
   { id: bigint; title: string; counter: number }
 >('items');
 const itemCount = muster.defineQuery<muster.NoArguments, { item_count: bigint }>('item_count');
+const itemPage = muster.defineQuery<
+  { pattern: string; row_count: number },
+  { id: bigint; title: string; counter: number }
+>('item_page');
 
 const helpers = {
   muster,
@@ -43,6 +48,12 @@ const helpers = {
     createRoot(document.getElementById('root')!).render(
       <MusterProvider client={window.client}>
         <Photo hash={hash} />
+      </MusterProvider>,
+    ),
+  renderPages: () =>
+    createRoot(document.getElementById('root')!).render(
+      <MusterProvider client={window.client}>
+        <Pages />
       </MusterProvider>,
     ),
   renderList: () =>
@@ -81,6 +92,28 @@ function List() {
           <Item key={row.$key} row={row} />
         ))}
       </ul>
+    </>
+  );
+}
+
+function Pages() {
+  const [pattern, setPattern] = useState('%');
+  const { status, rows, hasMoreRows, hasPreviousRows, loadMoreRows } = useInfiniteQuery(
+    itemPage,
+    (rowCount) => ({ pattern, row_count: rowCount }),
+    { pageSize: 10 },
+  );
+  recordList(status, rows.length, 0);
+  return (
+    <>
+      <input value={pattern} onChange={(event) => setPattern(event.target.value)} />
+      <output>{`${status} ${rows.length}${hasPreviousRows ? ' previous' : ''}`}</output>
+      <ul>
+        {rows.map((row) => (
+          <Item key={row.$key} row={row} />
+        ))}
+      </ul>
+      {hasMoreRows && <button onClick={loadMoreRows}>More</button>}
     </>
   );
 }

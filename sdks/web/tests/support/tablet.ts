@@ -17,6 +17,8 @@ export class Tablet {
   /** Runs on each start of the browser. */
   prepareContext: (context: BrowserContext) => Promise<unknown> = () => Promise.resolve();
   readonly pageErrors: string[] = [];
+  /** It applies from the next start of the browser. */
+  timezoneId = process.env.TZ;
 
   constructor(readonly network: Network) {}
 
@@ -25,6 +27,7 @@ export class Tablet {
     if (!this.context) {
       this.context = await chromium.launchPersistentContext(this.profileDirectory, {
         executablePath: findChromium(),
+        env: { ...process.env, TZ: this.timezoneId },
         viewport: { width: 1280, height: 800 },
         proxy: { server: this.network.getUrl(), bypass: '<-loopback>' },
       });

@@ -213,6 +213,7 @@ fn open_device(
         catalog: catalog.map_err(|error| refuse(&error))?,
         is_online,
         seed: seed.try_into().map_err(|error| refuse(&error))?,
+        time_zone: get_utc_offset,
         storage,
         faults: Default::default(),
     };
@@ -221,6 +222,12 @@ fn open_device(
     file_system
         .unlock_store(convert_key(encryption_key)?, convert_key(previous_encryption_key)?)?;
     Device::open(config, get_time())
+}
+
+/// 0 outside the range of a JavaScript `Date`.
+fn get_utc_offset(unix_s: i64) -> i32 {
+    let date = js_sys::Date::new(&JsValue::from_f64(unix_s as f64 * 1000.0));
+    (date.get_timezone_offset() * -60.0).round() as i32
 }
 
 fn get_time() -> Time {

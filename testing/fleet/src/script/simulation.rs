@@ -236,7 +236,7 @@ impl Simulation {
         variables: &JsonObject,
         state: &mut GeneratorState,
     ) -> Result<JsonObject> {
-        let names = parameters.iter().filter(|parameter| !parameter.is_claim).map(|p| &*p.name);
+        let names = parameters.iter().filter(|parameter| parameter.is_argument()).map(|p| &*p.name);
         names
             .map(|name| Ok((name.to_owned(), self.resolve_parameter(name, variables, state)?)))
             .collect()

@@ -21,7 +21,7 @@ function UnfinishedDownloads() {
   const results = [
     useQuery(queries.depotStockByPartName),
     useQuery(queries.storedSite, { site_id: 0 }),
-    useQuery(queries.allAssetsByText, { pattern: '%' }),
+    useQuery(queries.allAssetsByText, { pattern: '%', row_count: 1 }),
     useQuery(queries.wholeAssetHistory, history),
   ];
   return (

@@ -1,5 +1,5 @@
 import type { RowOf } from '@muster/web';
-import { useQuery } from '@muster/web/react';
+import { useInfiniteQuery, useQuery } from '@muster/web/react';
 import { ScanSearch } from 'lucide-react';
 import { useState } from 'react';
 
@@ -19,19 +19,19 @@ export function AssetsScreen({ selectedId = '' }: { selectedId?: string }) {
 function AssetSearch({ initialText }: { initialText: string }) {
   const [text, setText] = useState(initialText);
   const [selectedKey, setSelectedKey] = useState<string>();
-  const latest = useQuery(queries.allAssetsByText, {
-    pattern: `%${text.trim().replace(/[\\%_]/g, '\\$&')}%`,
-  });
-  // The previous matches stay on screen while the next search runs.
-  const [result, setResult] = useState(latest);
-  if (latest !== result && latest.status !== 'loading') setResult(latest);
+  const pattern = `%${text.trim().replace(/[\\%_]/g, '\\$&')}%`;
+  const result = useInfiniteQuery(
+    queries.allAssetsByText,
+    (rowCount) => ({ pattern, row_count: rowCount }),
+    { pageSize: 30 },
+  );
   const selected = result.rows.find((row) => row.$key === selectedKey) ?? result.rows[0];
   return (
     <main className="split">
       <section className="list" aria-label="Assets">
         <ListHeader title="Assets" result={result} />
         <SearchBox label="Serial number or model" value={text} onChange={setText} />
-        <div className="items" aria-busy={latest !== result}>
+        <div className="items" aria-busy={result.status === 'loading'}>
           {result.rows.map((asset) => (
             <button
               key={asset.$key}
@@ -48,9 +48,12 @@ function AssetSearch({ initialText }: { initialText: string }) {
               </small>
             </button>
           ))}
-          <ListEnd result={result} moreRowsAdvice="Type more to find yours.">
-            No asset matches
-          </ListEnd>
+          {!result.hasPreviousRows && <ListEnd result={result}>No asset matches</ListEnd>}
+          {result.hasMoreRows && (
+            <button className="link" onClick={result.loadMoreRows}>
+              Show more
+            </button>
+          )}
         </div>
       </section>
       {selected ? (

@@ -46,7 +46,9 @@ function DraftsLink() {
 export function JobsScreen({ selectedId }: { selectedId?: string }) {
   const result = useQuery(queries.myOpenJobDetails);
   const [text, setText] = useState('');
-  const jobs = result.rows.filter((job) =>
+  const [isTodayOnly, setTodayOnly] = useState(false);
+  const today = useQuery(queries.myJobsToday);
+  const jobs = (isTodayOnly ? today : result).rows.filter((job) =>
     matchesSearch(`${formatJobNumber(job.job_number)} ${job.title} ${job.site_name}`, text),
   );
   const selected = result.rows.find((job) => job.id === selectedId);
@@ -59,10 +61,13 @@ export function JobsScreen({ selectedId }: { selectedId?: string }) {
           value={text}
           onChange={setText}
         />
+        <button className="link" aria-pressed={isTodayOnly} onClick={() => setTodayOnly(!isTodayOnly)}>
+          {isTodayOnly ? 'Show all days' : `Show only today (${today.rows.length})`}
+        </button>
         <DraftsLink />
         <div className="items">
           {jobs.map((job) => (
-            <JobItem key={job.$key} job={job} isSelected={job === selected} />
+            <JobItem key={job.$key} job={job} isSelected={job.id === selectedId} />
           ))}
           <ListEnd result={result} count={jobs.length}>
             {result.rows.length > 0 ? 'No job matches' : 'No open jobs'}
