@@ -29,7 +29,7 @@ DERIVED = {
 }
 MUTATIONS = {
     "create_order": "INSERT INTO orders (id, owner_id, state, due_on) VALUES (:id, :auth_owner_id, 'open', '2020-01-01')",
-    "add_line": f"INSERT INTO lines SELECT :line_id, id, :quantity FROM orders {OWN_ROW}",
+    "add_line": f"INSERT INTO lines SELECT :line_id, :id, :quantity WHERE EXISTS (SELECT 1 FROM orders {OWN_ROW})",
 }
 
 
