@@ -99,6 +99,8 @@ closed, and another write or a rejection made the group unproven, the membership
 | Store the keys that a write has added or removed | Not built. For a write made while the query was closed, that needs a second composition at each opening |
 | Store a hash of every shown key, from the first write or checkpoint that may make them differ from the memberships' | Chosen. It replaces the stored decisions. It costs 8 bytes per shown row at each such step, and nothing for an edit that keeps the keys |
 
+That at first overwrote the retained rows of a query's earlier version, which have the same key in the store. A version that is not shown yet now stores nothing.
+
 A row that a part omits behind a rejection now counts as one that the result lacks, and not as undecided, so it keeps no emptied group.
 
 Wrong guess: to mark a total as predicted for every undecided row. A row that rests on an old image is undecided or not depending on which older queries are open, so

@@ -19,7 +19,7 @@ INSERT INTO orders VALUES (1, 1), (2, 1), (3, 2); INSERT INTO lines VALUES (1, 1
 PARENTS = {
     "all_orders": "SELECT id FROM orders WHERE owner_id = :auth_owner_id",
     "orders_with_lines": """-- inputs: lines
-        SELECT o.id, o.state, sum(l.quantity) AS total, json_agg(l.quantity ORDER BY l.id) AS quantities
+        SELECT o.id, o.state, o.due_on, sum(l.quantity) AS total, json_agg(l.quantity ORDER BY l.id) AS quantities
         FROM orders o LEFT JOIN lines l ON l.order_id = o.id
         WHERE owner_id = :auth_owner_id AND due_on <= current_date + 2 GROUP BY o.id ORDER BY o.id""",
 }

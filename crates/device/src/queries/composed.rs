@@ -240,9 +240,9 @@ impl Queries {
 
     /// Stores the keys of the written rows that the composed queries keep beyond their LIMITs.
     pub(super) fn save_held_keys(&mut self) -> Result<(), Error> {
-        let changes = self
-            .by_id
-            .iter_mut()
+        // An earlier version has its rows under the same key, for as long as it is shown.
+        let shown = self.by_id.iter_mut().filter(|(_, query)| !query.shows_earlier_version());
+        let changes = shown
             .filter_map(|(&id, query)| Some((id, query.composed.as_mut()?.unsaved_keys.take()?)));
         for (id, (record_id, held_keys)) in Vec::from_iter(changes) {
             self.write_retained_rows(id, record_id, &held_keys, 0)?;

@@ -53,6 +53,11 @@ public final class Client: Sendable {
         createStream { results in try await self.observe(query) { results.yield($0) } }
     }
 
+    /// Keeps the query up to date, without converting its rows, until the returned object is released.
+    public func preloadQuery(_ query: some Query) async throws -> AnyObject {
+        try await callCore { try await core.preloadQuery(name: query.call.name, arguments: query.call.arguments) }
+    }
+
     /// Returns the write's id once it is durable on the device. Cancellation does not stop it.
     @discardableResult public func mutate(_ mutation: some Mutation) async throws -> UInt64 {
         try await callCore { try await core.mutate(name: mutation.call.name, arguments: mutation.call.arguments) }

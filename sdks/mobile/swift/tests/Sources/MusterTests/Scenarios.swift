@@ -34,6 +34,7 @@ struct UntypedDefinition: Query, Mutation {
     var client = try await cluster.openClient(scenario.owner_id)
     var results: [String: AsyncThrowingStream<QueryResult<UntypedDefinition.Row>, Error>] = [:]
     var lastResults: [String: QueryResult<UntypedDefinition.Row>] = [:]
+    var preloads: [AnyObject] = []
     for step in scenario.steps {
         let hash = AttachmentHash(step.hash ?? "")
         let content = Data((0..<(step.size ?? 0)).map { UInt8($0 % 251) })
@@ -43,6 +44,7 @@ struct UntypedDefinition: Query, Mutation {
             case "subscribe":
                 results[step.query!] = client.subscribe(UntypedDefinition(call: Call(step.query!)))
                 lastResults[step.query!] = try await waitUntil(results[step.query!]!) { _ in true }
+            case "preload": preloads.append(try await client.preloadQuery(UntypedDefinition(call: Call(step.query!))))
             case "set_online": try await client.setOnline(step.online!)
             case "mutate": try await client.mutate(UntypedDefinition(call: Call(step.mutation!, step.args!.mapValues(\.value))))
             case "restart_offline":
