@@ -83,7 +83,14 @@ export function useQuery<Arguments extends object, Columns extends object>(
   return useMemo(() => {
     const { rows, rowCount, hasMoreRows, isAwaitingConfirmation } = previous;
     if (rows.length === 0) return result;
-    return { ...result, rows, rowCount, hasMoreRows, isAwaitingConfirmation, hasPreviousRows: true };
+    return {
+      ...result,
+      rows,
+      rowCount,
+      hasMoreRows,
+      isAwaitingConfirmation,
+      hasPreviousRows: true,
+    };
   }, [result, previous]);
 }
 

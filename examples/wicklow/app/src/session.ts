@@ -126,7 +126,11 @@ function keepQueriesSynced(client: Client, session: Session): void {
   });
   // The long results load after the first screen has been drawn.
   setTimeout(() => {
-    for (const query of [queries.depotStockByPartName, queries.regionSites, queries.allRegionAssets]) {
+    for (const query of [
+      queries.depotStockByPartName,
+      queries.regionSites,
+      queries.allRegionAssets,
+    ]) {
       client.preloadQuery<object>(query, {}, console.error);
     }
     const history = { history_start: session.historyStart };

@@ -61,7 +61,11 @@ export function JobsScreen({ selectedId }: { selectedId?: string }) {
           value={text}
           onChange={setText}
         />
-        <button className="link" aria-pressed={isTodayOnly} onClick={() => setTodayOnly(!isTodayOnly)}>
+        <button
+          className="link"
+          aria-pressed={isTodayOnly}
+          onClick={() => setTodayOnly(!isTodayOnly)}
+        >
           {isTodayOnly ? 'Show all days' : `Show only today (${today.rows.length})`}
         </button>
         <DraftsLink />
