@@ -133,6 +133,7 @@ impl MutationPlan {
             value_type: Type::Bytes,
             is_claim: false,
             has_literal_dots: false,
+            device_value: None,
         });
         Ok(transaction)
     }
