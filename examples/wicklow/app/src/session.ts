@@ -103,8 +103,12 @@ export async function openClient(session: Session): Promise<Client> {
   return client;
 }
 
-/** Holds the queries of every screen, so that a screen first opened offline has its rows. */
+/**
+ * Holds the queries of every screen, so that a screen first opened offline has its rows. Unlike a
+ * preloaded query, a subscribed one also has them in the first render.
+ */
 function keepQueriesSynced(client: Client, session: Session): void {
+  const ignoreResult = () => {};
   for (const query of [
     queries.myProfile,
     queries.myJobTasks,
@@ -119,20 +123,17 @@ function keepQueriesSynced(client: Client, session: Session): void {
     queries.depotTechniciansByName,
     queries.partsBelowReorderLevel,
   ]) {
-    client.preloadQuery<object>(query, {}, console.error);
+    client.subscribe<object, object>(query, {}, ignoreResult);
   }
   client.subscribe(queries.myJobImages, {}, ({ rows }) => {
     client.prefetchAttachments(rows.flatMap((row) => row.hash ?? [])).catch(console.error);
   });
   // The long results load after the first screen has been drawn.
   setTimeout(() => {
-    for (const query of [
-      queries.depotStockByPartName,
-      queries.regionSites,
-      queries.allRegionAssets,
-    ]) {
-      client.preloadQuery<object>(query, {}, console.error);
-    }
+    client.subscribe(queries.depotStockByPartName, {}, ignoreResult);
+    // The page reads these sets only through derived queries.
+    client.preloadQuery(queries.regionSites, {}, console.error);
+    client.preloadQuery(queries.allRegionAssets, {}, console.error);
     const history = { history_start: session.historyStart };
     client.preloadQuery(queries.regionServiceHistory, history, console.error);
   }, 100);
