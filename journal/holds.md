@@ -96,6 +96,8 @@ with a judge that accepted each flicker that had a twin.
 | 104,000,000 | 200,000 | 1 | A row with a predicted rank entered the limit on a proof from before a write to a linked table |
 | 105,000,000 | 200,000 | 4 | The judge now required confirmed values of a refilled row. A row beyond a used-up window left with the rejection of its write. A reopened list took a spare row for shown. A restart knew no contradiction that only the last result had shown |
 | 107,000,000 | 200,000 | 1 | With [the changes for speed](device-work.md). A reopened window forgets a spare row that had moved up. [The fix](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
+| 110,000,000 | 200,000 | 0 | With that fix |
+| 111,000,000 | 200,000 | 0 | The same build |
 
 **Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
 histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it

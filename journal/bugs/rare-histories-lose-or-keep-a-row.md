@@ -123,3 +123,9 @@ These seeds failed later. The first five pass since a held query [rolls back on 
 | 107134916 | A spare row had moved up, because a write had made a member's rank unknown. The list reopened behind another that had the new rank, and took only its first members for shown. The store now has such rows while other memberships can move a pending row |
 
 Each sweep on new seeds has found new causes, lately at 0.5 to 2 in 100,000 histories.
+
+## A result that never ended
+
+A simulated device spun in one result. A window decides its rows again until none is older than the last write to a linked table. A row whose statement has lost its
+images keeps its stored decision, and so stayed older. It now takes the current version. The overlay's histories erase no images, so no sweep could find it.
+`window_of_a_join_continues_after_the_images_of_a_statement_are_erased` did not end before the fix.

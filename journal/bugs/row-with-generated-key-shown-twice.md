@@ -16,3 +16,11 @@ set, and cannot test a column that no list selects. A function call shows nothin
 **Cost.** A checkpoint tests its changed rows against the pending statements of this kind, and rebuilds the log's indexes if one matches.
 
 **Tests.** `generated_key_duplicate.py` and `statement_reaches_later_rows.py`.
+
+## A predicted key made the confirmed row vanish
+
+An insert whose key is copied from another row, or computed from `now()`, has a temporary row id, and shows a known or predicted key. Its row
+then had the same sort key as the confirmed one. The checkpoint added the confirmed row, and removing the pending one removed that, until a restart. 0.3.0 has the bug too.
+
+The row of a temporary id now always has that id in its key. Making the key's columns unknown would have fixed it too, but a row with the key `current_date` would then
+enter no list of today. `inserted_row_with_copied_key_vanishes.py` is the test.

@@ -9,7 +9,7 @@ use muster_plan::{
 };
 
 use crate::entry::check_entry_shape;
-use crate::tables::{Key, encode_key};
+use crate::tables::{Key, encode_key, is_temporary_key, is_unknown};
 use crate::{OverlayError, RowList};
 
 /// One result row. A row that did not change keeps its `Arc` from one result to the next.
@@ -59,7 +59,20 @@ impl Row {
         Ok(Row { has_canonical_key, ..row })
     }
 
-    /// `key_suffix` distinguishes rows whose primary key is `Unknown`.
+    /// The row of the root `root_key`. Unless its key fields are that key, it equals no other root's row:
+    /// an insert whose key the server computes can show a predicted key that a confirmed row then has.
+    pub(crate) fn from_root(
+        plan: &QueryPlan,
+        values: Vec<Value>,
+        root_key: &[u8],
+        has_pending_writes: bool,
+    ) -> Row {
+        let has_unknown_key = plan.key_fields.iter().any(|&field| is_unknown(&values[field]));
+        let key_suffix = if has_unknown_key || is_temporary_key(root_key) { root_key } else { &[] };
+        Self::from_fields(plan, values, key_suffix, has_pending_writes)
+    }
+
+    /// `key_suffix` distinguishes rows that their key fields do not identify.
     pub(crate) fn from_fields(
         plan: &QueryPlan,
         values: Vec<Value>,
@@ -192,10 +205,15 @@ impl Row {
 
     /// The equality encoding of the primary key.
     pub(crate) fn get_root_key(&self, plan: &QueryPlan) -> Key {
-        match self.has_canonical_key {
-            true => Key::from_slice(self.get_key()),
-            false => encode_root_key(plan, &self.read_fields()),
+        if self.has_canonical_key {
+            return Key::from_slice(self.get_key());
         }
+        let fields = self.read_fields();
+        let is_predicted = |suffix: &&[u8]| {
+            is_temporary_key(suffix) && !plan.key_fields.iter().any(|&own| is_unknown(&fields[own]))
+        };
+        let suffix = self.find_key_suffix(plan).filter(is_predicted);
+        suffix.map_or_else(|| encode_root_key(plan, &fields), Key::from_slice)
     }
 
     pub(crate) fn has_root_key(&self, plan: &QueryPlan, key: &[u8]) -> bool {

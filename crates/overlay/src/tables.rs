@@ -1,5 +1,7 @@
 //! Base rows, named independently of any plan.
 
+use std::sync::LazyLock;
+
 use foldhash::HashMap;
 use muster_plan::{Name, QualifiedName, Table, Value, encode_equality_key};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,12 @@ pub(crate) fn encode_key<'a>(values: impl IntoIterator<Item = &'a Value>) -> Key
     let mut bytes = Vec::with_capacity(32);
     values.into_iter().for_each(|value| encode_equality_key(value, &mut bytes));
     Key::from_slice(&bytes)
+}
+
+/// Whether `key` stands for the row of an insert whose parameters do not give its primary key.
+pub(crate) fn is_temporary_key(key: &[u8]) -> bool {
+    static UNKNOWN_KEY: LazyLock<Key> = LazyLock::new(|| encode_key([&Value::Unknown]));
+    muster_plan::split_row(key).any(|value| value.is_ok_and(|own| *own == **UNKNOWN_KEY))
 }
 
 /// Returns the key of `values`, unless one is NULL or `Unknown` and so equals nothing.

@@ -432,6 +432,11 @@ impl Display {
     ) {
         decider.environment.decision_count.update(|count| count + 1);
         if self.has_erased_cause(decider.rows, key) {
+            // Its decision stands, so `list_outdated_roots` must not return it again.
+            self.entries
+                .get_mut(key)
+                .into_iter()
+                .for_each(|own| own.link_version = self.link_version);
             return;
         }
         let (QueryRows { members, log, range, .. }, entry) = (decider.rows, self.entries.get(key));

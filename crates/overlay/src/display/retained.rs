@@ -368,7 +368,7 @@ impl Display {
         for RetainedRoot { key, shown_id, row } in retained.roots {
             let key = Key::from_vec(key);
             let member = members.get_row(&key);
-            let create_row = |fields| Row::from_fields(&members.query.plan, fields, &[], true);
+            let create_row = |fields| Row::from_root(&members.query.plan, fields, &key, true);
             let value_ordinals = row.iter().flat_map(|row| row.value_ordinals.clone()).collect();
             let (row, retention) = row
                 .map(|row| {

@@ -173,9 +173,7 @@ impl Decider<'_> {
             return;
         }
         copy_ranks(row.get_fields(), &mut values);
-        let has_unknown_key = query.plan.key_fields.iter().any(|&field| is_unknown(&values[field]));
-        let key_suffix: &[u8] = if has_unknown_key { key } else { &[] };
-        let row = Row::from_fields(&query.plan, values, key_suffix, true);
+        let row = Row::from_root(&query.plan, values, key, true);
         let row = Arc::new(row.with_predicted_fields(predicted_fields));
         entry.watched_rows.extend(sources.into_iter().skip(1).filter_map(|own| own.row));
         // The newer values can have a link that the estimate has not followed.
@@ -243,10 +241,8 @@ impl Decider<'_> {
     pub fn remove_values(&self, key: &Key, row: &Row, fields: &[usize]) -> Row {
         let (plan, mut values) = (&self.rows.query.plan, row.get_fields().to_vec());
         fields.iter().for_each(|&field| values[field] = Value::Unknown);
-        let has_unknown_key = plan.key_fields.iter().any(|&field| is_unknown(&values[field]));
         let predicted = row.get_predicted_fields().iter().filter(|own| !fields.contains(own));
-        Row::from_fields(plan, values, if has_unknown_key { key } else { &[] }, true)
-            .with_predicted_fields(predicted.copied().collect())
+        Row::from_root(plan, values, key, true).with_predicted_fields(predicted.copied().collect())
     }
 
     /// Finds the row of `source`. `sources` has those before it.

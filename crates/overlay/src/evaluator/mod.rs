@@ -441,9 +441,7 @@ impl<'a> Evaluator<'a> {
             predicted_fields.extend(is_predicted.then_some(index));
         }
         base.iter().for_each(|base| copy_ranks(base.get_fields(), &mut values));
-        let has_unknown_key = plan.key_fields.iter().any(|&field| is_unknown(&values[field]));
-        let key_suffix: &[u8] = if has_unknown_key { self.key } else { &[] };
-        Row::from_fields(plan, values, key_suffix, has_pending_writes)
+        Row::from_root(plan, values, self.key, has_pending_writes)
             .with_predicted_fields(predicted_fields)
     }
 }

@@ -80,3 +80,23 @@ pub fn create_wicklow(query: (&str, &str)) -> Wicklow {
     wicklow.synchronize();
     wicklow
 }
+
+#[test]
+fn window_of_a_join_continues_after_the_images_of_a_statement_are_erased() {
+    let list = "SELECT n.id, n.revision, s.name FROM notes n JOIN sites s ON s.id = n.author_id \
+                ORDER BY n.revision, n.id LIMIT 2";
+    let mutations = [
+        ("raise_notes", "-- rows: any\nUPDATE notes SET revision = 0 WHERE revision = 2"),
+        ("rename_site", "UPDATE sites SET name = 'Quay' WHERE id = :site_id"),
+    ];
+    let mut wicklow = Wicklow::with_definitions(&[("list", list)], &mutations);
+    for id in 1..=3 {
+        wicklow.put_row("notes", json!({"id": format_uuid(id), "author_id": 1, "revision": id}));
+    }
+    wicklow.synchronize();
+    let id = wicklow.mutate("raise_notes", json!({}));
+    assert_eq!(wicklow.get_ids("list"), json!([2, 1]));
+    wicklow.device.overlay.erase_images(id);
+    wicklow.mutate("rename_site", json!({"site_id": 2}));
+    assert_eq!(wicklow.get_ids("list"), json!([2, 1]));
+}
