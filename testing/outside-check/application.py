@@ -1,5 +1,6 @@
 """The application of the outside check. Each write raises its region's version first, so `journal` has the order of the commits."""
 
+import json
 import re
 
 from harness import format_literal
@@ -7,7 +8,7 @@ from harness import format_literal
 REGION_IDS = (1, 2, 3)
 # The tables of versioned texts. The revision is compared and raised by the statement, by a trigger, by both, and by a function.
 TEXT_TABLES = ("notes", "memos", "reports", "forms")
-TABLES = ("ledgers", "journal", "jobs", "tasks", "totals", "visits", "photos", *TEXT_TABLES)
+TABLES = ("ledgers", "journal", "jobs", "tasks", "totals", "visits", "photos", "entries", "readings", *TEXT_TABLES)
 SCHEMA = """
 CREATE TABLE ledgers (id int PRIMARY KEY, version int NOT NULL DEFAULT 0);
 CREATE TABLE journal (region_id int, version int, operation bigint NOT NULL, PRIMARY KEY (region_id, version));
@@ -17,6 +18,9 @@ CREATE TABLE tasks (id bigint PRIMARY KEY, job_id bigint NOT NULL REFERENCES job
 CREATE TABLE totals (id int PRIMARY KEY, change_count int NOT NULL DEFAULT 0);
 CREATE TABLE visits (id bigint PRIMARY KEY, region_id int NOT NULL, minutes int NOT NULL, call_count int);
 CREATE TABLE photos (id bigint PRIMARY KEY, region_id int NOT NULL, hash text NOT NULL);
+CREATE TABLE entries (id bigint PRIMARY KEY, region_id int NOT NULL, amount int NOT NULL);
+CREATE TABLE readings (id bigint PRIMARY KEY, region_id int NOT NULL, sensor int NOT NULL, value int NOT NULL, padding text);
+CREATE INDEX ON entries (region_id); CREATE INDEX ON readings (region_id, value, id); CREATE INDEX ON readings (region_id, sensor);
 CREATE TABLE outages (id int PRIMARY KEY);
 CREATE TABLE calls (is_declared boolean, transaction_id xid8 DEFAULT pg_current_xact_id());
 CREATE INDEX ON jobs (owner_id); CREATE INDEX ON tasks (job_id); CREATE INDEX ON photos (hash); CREATE INDEX ON photos (region_id);
@@ -39,6 +43,8 @@ CREATE TRIGGER raise_revision BEFORE UPDATE ON reports FOR EACH ROW EXECUTE FUNC
 CREATE FUNCTION edit_form(own_region_id int, form_id bigint, seen int, new_body text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
     UPDATE forms SET body = new_body, revision = revision + 1 WHERE (region_id, id, revision) = (own_region_id, form_id, seen);
     IF NOT FOUND THEN RAISE 'conflict'; END IF; END $$;
+CREATE FUNCTION require_condition(is_true boolean, code text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    IF NOT is_true THEN RAISE SQLSTATE 'OC001' USING MESSAGE = code; END IF; END $$;
 -- Returns NULL, or the code of the error. Each statement must affect one row. The write is rolled back unless `is_kept`.
 CREATE FUNCTION run_write(statements text[], is_kept boolean) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE statement text; affected_count int; BEGIN
@@ -49,12 +55,13 @@ DECLARE statement text; affected_count int; BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     IF NOT is_kept THEN RAISE SQLSTATE 'OC000'; END IF;
     RETURN NULL;
-EXCEPTION WHEN no_data_found THEN RETURN 'no_row'; WHEN OTHERS THEN RETURN nullif(SQLSTATE, 'OC000'); END $$;
+EXCEPTION WHEN no_data_found THEN RETURN 'no_row'; WHEN SQLSTATE 'OC001' THEN RETURN SQLERRM; WHEN OTHERS THEN RETURN nullif(SQLSTATE, 'OC000'); END $$;
 """
 # Region r has the owners 10r and 10r + 1.
 SEED_SQL = """
 INSERT INTO ledgers VALUES ({region_id}); INSERT INTO totals VALUES ({region_id});
 INSERT INTO jobs SELECT {region_id} * 1000 + n, {region_id}, {region_id} * 10 + n % 2, 'open', n * 37 % 100 FROM generate_series(1, 90) AS n;
+INSERT INTO readings SELECT {region_id} * 100000 + n, {region_id}, n % 200, n * 7919 % 10007, 'seed' FROM generate_series(1, 6000) AS n;
 INSERT INTO tasks SELECT id, id, id % 50 FROM jobs WHERE region_id = {region_id} AND id % 3 = 0;
 """ + "".join(f"INSERT INTO {table} SELECT {{region_id}} * 1000 + n, {{region_id}}, 1, 'seed' FROM generate_series(1, 3) AS n;" for table in TEXT_TABLES)
 KEY_COLUMNS = {table: "id" if table in ("ledgers", "totals") else "region_id" for table in TABLES if table != "tasks"}
@@ -65,6 +72,7 @@ OWN_REGION, OWN_JOBS = "region_id = :auth_region_id", "owner_id = :auth_owner_id
 REEXECUTED_QUERIES = {
     "job_ranks": f"SELECT id, quantity, percent_rank() OVER (ORDER BY priority) < 0.5 AS is_low FROM jobs WHERE {OWN_JOBS} ORDER BY id",
     "job_rollup": f"SELECT status, sum(quantity) AS total FROM jobs WHERE {OWN_JOBS} GROUP BY ROLLUP (status) ORDER BY status",
+    "sensor_totals": f"SELECT sensor, sum(value) AS total FROM readings WHERE {OWN_REGION} AND sensor < 3 GROUP BY sensor ORDER BY sensor",
     "last_tasks": f"""SELECT j.id, t.minutes FROM jobs j, LATERAL (SELECT minutes FROM tasks WHERE job_id = j.id ORDER BY id DESC LIMIT 1) t
         WHERE {OWN_JOBS} ORDER BY j.priority, j.id LIMIT 9""",
 }
@@ -77,6 +85,11 @@ QUERIES = {
     "task_totals": f"""-- inputs: tasks
         SELECT j.id, sum(t.minutes) AS minutes FROM jobs j LEFT JOIN tasks t ON t.job_id = j.id WHERE {OWN_JOBS} GROUP BY j.id ORDER BY j.id""",
     "totals": "SELECT id, change_count FROM totals WHERE id = :auth_region_id",
+    # Each write adds entries whose sum is 0, so a part of a transaction shows as another sum.
+    "entries": f"SELECT id, amount FROM entries WHERE {OWN_REGION} ORDER BY id",
+    "debits": f"SELECT id, amount FROM entries WHERE {OWN_REGION} AND amount < 0 ORDER BY id",
+    "credits": f"SELECT id, amount FROM entries WHERE {OWN_REGION} AND amount > 0 ORDER BY id",
+    "low_readings": f"SELECT id, value FROM readings WHERE {OWN_REGION} ORDER BY value, id LIMIT 10",
     "photos": f"SELECT id, hash FROM photos WHERE {OWN_REGION} ORDER BY id",
     **{table: f"SELECT id, revision, body FROM {table} WHERE {OWN_REGION} ORDER BY id" for table in TEXT_TABLES},
 }
@@ -92,11 +105,20 @@ DEVICE_STATEMENTS = {
     "create_task": "INSERT INTO tasks (id, job_id, minutes) VALUES (:id, :job_id, :minutes)",
     "create_visit": "INSERT INTO visits (id, region_id, minutes) VALUES (:id, :auth_region_id, :minutes)",
     "create_photo": "INSERT INTO photos (id, region_id, hash) VALUES (:id, :auth_region_id, :hash)",
+    "create_entry": "INSERT INTO entries (id, region_id, amount) VALUES (:id, :auth_region_id, :amount)",
+    "create_entries": "INSERT INTO entries (id, region_id, amount) SELECT id, :auth_region_id, amount "
+                      "FROM unnest(:ids::bigint[], :amounts::int[]) AS item (id, amount)",
+    "add_quantities": "UPDATE jobs SET quantity = quantity + amount FROM jsonb_to_recordset(:items) AS item (id bigint, amount int) "
+                      f"WHERE jobs.id = item.id AND {OWN_JOBS}",
+    "create_job_with_task": """WITH created AS (INSERT INTO jobs (id, region_id, owner_id, status, priority)
+        VALUES (:id, :auth_region_id, :auth_owner_id, 'open', :priority) RETURNING id, priority)
+        INSERT INTO tasks (id, job_id, minutes) SELECT :id, id, priority FROM created""",
     "edit_notes": f"UPDATE notes SET body = :body, revision = revision + 1 {OWN_TEXT} AND revision = :seen",
     "edit_memos": f"UPDATE memos SET body = :body, revision = :seen {OWN_TEXT}",
     "edit_reports": f"UPDATE reports SET body = :body {OWN_TEXT} AND revision = :seen",
     "edit_forms": "SELECT edit_form(:auth_region_id, :id, :seen, :body)",
 }
+REJECTION_CODES = {"set_priority": "job_is_gone", "add_quantities": "item_is_gone"}
 RANKED_JOB = f"(SELECT id FROM jobs WHERE {OWN_JOBS} ORDER BY priority DESC, id OFFSET :rank LIMIT 1)"
 OFFICE_STATEMENTS = {
     "reassign_job": f"UPDATE jobs SET owner_id = owner_id # 1 WHERE id = {RANKED_JOB}",
@@ -105,6 +127,17 @@ OFFICE_STATEMENTS = {
     "create_job": DEVICE_STATEMENTS["create_job"],
     **{f"replace_{table}": f"UPDATE {table} SET body = :body, revision = revision + {int(table in ('notes', 'forms'))} "
        "WHERE id = :auth_region_id * 1000 + 1 + :rank % 3" for table in TEXT_TABLES},
+}
+# A bulk transaction runs some of these. Each may affect any number of rows.
+BULK_STATEMENTS = {
+    "shift_readings": f"UPDATE readings SET value = (value * 31 + :operation) % 10007 WHERE {OWN_REGION} AND sensor < :priority * 3",
+    # This changes 10 MB. PostgreSQL sends a transaction of over 16 MB while it is open, and a node may summarize one of over 64 MB.
+    "pad_readings": f"UPDATE readings SET value = (value + id) % 10007, padding = repeat(:operation::text, 240) WHERE {OWN_REGION}",
+    "delete_readings": f"DELETE FROM readings WHERE {OWN_REGION} AND id % 7 = :rank % 7",
+    "load_readings": """INSERT INTO readings SELECT :auth_region_id * 100000 + n, :auth_region_id, n % 200, (n * 13 + :operation) % 10007, 'load'
+        FROM generate_series(1, 6000) AS n ON CONFLICT (id) DO UPDATE SET value = excluded.value""",
+    "reassign_jobs": f"UPDATE jobs SET owner_id = owner_id # 1 WHERE {OWN_REGION} AND (id + :operation) % 9 = 0",
+    "reorder_jobs": f"UPDATE jobs SET priority = (priority * 7 + :rank) % 100 WHERE {OWN_REGION}",
 }
 
 
@@ -116,18 +149,35 @@ def list_statements(statement: str) -> list[str]:
 # check_visit and edit_form have no declaration, so their writes must commit alone.
 DECLARATIONS = {"count_change": [name for name, sql in DEVICE_STATEMENTS.items() if sql.startswith("UPDATE jobs")], "raise_revision": ["edit_memos"]}
 MUTATIONS = {name: "".join(f"-- shared transaction: {function}\n" for function, names in DECLARATIONS.items() if name in names)
-             + "-- access: public\n" + ";\n".join(list_statements(sql)) for name, sql in DEVICE_STATEMENTS.items()}
+             + "-- access: public\n" + ";\n".join(list_statements(f"-- else reject: {REJECTION_CODES[name]}\n{sql}" if name in REJECTION_CODES else sql))
+             for name, sql in DEVICE_STATEMENTS.items()}
+
+
+def format_argument(value: object) -> str:
+    if isinstance(value, list):
+        return format_literal(json.dumps(value)) if isinstance(value[0], dict) else f"ARRAY{value}"
+    return f"({value})" if isinstance(value, int) else format_literal(value)
 
 
 def bind_parameters(sql: str, owner_id: int, arguments: dict) -> str:
     values = {"auth_owner_id": owner_id, "auth_region_id": owner_id // 10, **arguments}
-    return re.sub(r"(?<![:\w]):([a-z_]+)", lambda match: f"({value})" if isinstance(value := values[match[1]], int) else format_literal(value), sql)
+    return re.sub(r"(?<![:\w]):([a-z_]+)", lambda match: format_argument(values[match[1]]), sql)
+
+
+def list_call_statements(call: dict) -> list[str]:
+    """Returns statements that each affect one row, or raise the call's own rejection code as their message."""
+    name, elements = call["mutation"], call["args"].get("ids") or call["args"].get("items")
+    sql = {**DEVICE_STATEMENTS, **OFFICE_STATEMENTS, **BULK_STATEMENTS}[name]
+    if elements or name in BULK_STATEMENTS or name in REJECTION_CODES:
+        condition = "true" if name in BULK_STATEMENTS else f"count(*) = {len(elements) if elements else 1}"
+        sql = f"WITH changed AS ({sql} RETURNING 1) SELECT require_condition({condition}, '{REJECTION_CODES.get(name, 'no_row')}'), count(*) FROM changed"
+    return list_statements(sql)
 
 
 def format_write(write: dict) -> str:
     """Returns the first argument of the SQL function run_write."""
-    statements = list_statements({**DEVICE_STATEMENTS, **OFFICE_STATEMENTS}[write["mutation"]])
-    return f"ARRAY[{', '.join(format_literal(bind_parameters(sql, write['owner_id'], write['args'])) for sql in statements)}]"
+    statements = [bind_parameters(sql, write["owner_id"], call["args"]) for call in write["calls"] for sql in list_call_statements(call)]
+    return f"ARRAY[{', '.join(map(format_literal, statements))}]"
 
 
 def format_json_query(sql: str) -> str:
@@ -136,4 +186,5 @@ def format_json_query(sql: str) -> str:
 
 def format_table_query(table: str, region_id: int) -> str:
     condition = f"{KEY_COLUMNS[table]} = {region_id}" if table in KEY_COLUMNS else f"job_id IN (SELECT id FROM jobs WHERE region_id = {region_id})"
-    return format_json_query(f"SELECT * FROM {table} WHERE {condition} ORDER BY 1, 2")
+    columns = "id, sensor, value, hashtext(padding)" if table == "readings" else "*"
+    return format_json_query(f"SELECT {columns} FROM {table} WHERE {condition} ORDER BY 1, 2")

@@ -47,8 +47,26 @@ DECLARE query queries; new_rows jsonb; BEGIN
 """
 # The mutations whose effect a device may show in each query.
 PREDICTED_MUTATIONS = {query: {name for name, statement in DEVICE_STATEMENTS.items()
-                               if (table := re.match(r"(?:UPDATE|INSERT INTO|DELETE FROM) (\w+)", statement)) and re.search(rf"\b{table[1]}\b", sql)}
+                               if any(re.search(rf"\b{table}\b", sql) for table in re.findall(r"(?:UPDATE|INTO|DELETE FROM) (\w+)", statement))}
                        for query, sql in QUERIES.items()}
+
+
+def list_reported_calls(report: dict) -> list[dict]:
+    return report["args"]["calls"] if report["mutation"] == "$transaction" else [{"mutation": report["mutation"], "args": report["args"]}]
+
+
+def get_operation(report: dict) -> int:
+    return list_reported_calls(report)[0]["args"]["operation"]
+
+
+def list_row_writes(write: dict) -> list[dict]:
+    """Returns `write` once for each row that a call names, with that call's `mutation` and the row's `id` in `args`."""
+    return [{**write, "mutation": call["mutation"], "args": arguments} for call in write["calls"]
+            for arguments in call["args"].get("items") or [{"id": own} for own in call["args"].get("ids", [])] or [call["args"]]]
+
+
+def sum_amounts(result: dict) -> int:
+    return sum(row["amount"] for row in result["rows"])
 
 
 class RegionChecker:
@@ -57,19 +75,22 @@ class RegionChecker:
         self.device_writes, self.rejections, self.report_times = defaultdict(list), {}, {}
         self.final = next(own for own in self.list_records("tables") if own["region_id"] == region_id)
         self.journal = [row["operation"] for row in self.final["tables"]["journal"]]
+        # Each call of a write has a version. A write's version is its last.
         self.versions = {operation: version for version, operation in enumerate(self.journal, 1)}
-        self.writes = {own["args"]["operation"]: own for own in self.list_records("write", "office_write")}
+        self.commits = [(operation, len(list(rows))) for operation, rows in itertools.groupby(self.journal)]
+        self.undo_times = {(own["owner_id"], own["mutation_id"]): own["time"] for own in self.list_records("undo") if own["message"].get("ok")}
+        self.writes = {own["operation"]: own for own in self.list_records("write", "office_write")}
         commits = [(own["time"], self.versions[own["operation"]]) for own in self.list_records("office_commit") if own["operation"] in self.versions]
         self.commit_times, self.commit_versions = [time for time, _ in commits], [0, *itertools.accumulate((own for _, own in commits), max)]
         for reply in self.list_records("reply"):
             if "mutation_id" in reply["message"]:
-                self.device_writes[reply["owner_id"]].append({**self.writes[reply["operation"]], "operation": reply["operation"],
-                                                              "mutation_id": reply["message"]["mutation_id"], "reply_time": reply["time"]})
+                self.device_writes[reply["owner_id"]].append({**self.writes[reply["operation"]], "mutation_id": reply["message"]["mutation_id"],
+                                                              "reply_time": reply["time"]})
         for own in self.list_records("final"):
-            self.rejections |= {report["args"]["operation"]: report for report in own["rejections"]}
+            self.rejections |= {get_operation(report): report for report in own["rejections"]}
         for own in self.list_records("event"):
             if own["message"]["event"] == "rejection":
-                self.report_times.setdefault(own["message"]["args"]["operation"], own["time"])
+                self.report_times.setdefault(get_operation(own["message"]), own["time"])
 
     def list_records(self, *kinds: str) -> list[dict]:
         return [own for own in self.records if own["kind"] in kinds and own.get("owner_id", self.region_id * 10) // 10 == self.region_id]
@@ -86,11 +107,14 @@ class RegionChecker:
     def get_version_range(self, writes: list[dict], count: int) -> tuple[int, float]:
         """Returns the first and the last version that have exactly the first `count` of `writes`."""
         return (next((self.versions[own["operation"]] for own in reversed(writes[:count]) if own["operation"] in self.versions), 0),
-                next((self.versions[own["operation"]] - 1 for own in writes[count:] if own["operation"] in self.versions), len(self.journal)))
+                next((self.versions[own["operation"]] - len(own["calls"]) for own in writes[count:] if own["operation"] in self.versions),
+                     len(self.journal)))
 
     def check_verdicts(self) -> None:
         saved_operations = {own["operation"] for writes in self.device_writes.values() for own in writes}
-        for operation, count in Counter(self.journal).items():
+        for operation, call_count in self.commits:
+            self.record_check("all_calls_are_applied_together", call_count == len(self.writes[operation]["calls"]), (self.writes[operation], call_count))
+        for operation, count in Counter(operation for operation, _ in self.commits).items():
             self.record_check("applied_once", count == 1 and (operation in saved_operations or self.writes[operation]["kind"] == "office_write"), operation)
         for own in self.list_records("office_commit"):
             if own["operation"] in self.writes:
@@ -101,9 +125,12 @@ class RegionChecker:
             self.record_check("device_order", versions == sorted(versions), writes[0]["owner_id"])
             for index, write in enumerate(writes):
                 report = self.rejections.get(write["operation"])
-                self.record_check("one_verdict", bool(report) != (write["operation"] in self.versions), (write, report))
+                if (write["owner_id"], write["mutation_id"]) in self.undo_times:
+                    self.record_check("undone_write_is_not_run", not report and write["operation"] not in self.versions, (write, report))
+                else:
+                    self.record_check("one_verdict", bool(report) != (write["operation"] in self.versions), (write, report))
                 if report:
-                    self.record_check("report_has_arguments", report["args"].items() <= write["args"].items(), report)
+                    self.record_check("report_has_arguments", list_reported_calls(report) == write["calls"], report)
                 if report and report["code"] == "dependency_rejected":
                     self.record_check("dependency_exists", any(own["operation"] in self.rejections and self.report_times.get(
                         own["operation"], math.inf) > write["time"] - 0.5 for own in writes[:index]), write)
@@ -123,12 +150,13 @@ class RegionChecker:
                     first_version = max(first_version, self.get_confirmed_version(write["time"]))
                     yield f"INSERT INTO rejected_writes VALUES ({write['operation']}, {first_version}, {last_version}, {format_write(write)}, '{code}')"
         yield "SELECT list_changed_results()"
-        for index, operation in enumerate(self.journal):
+        for index, (operation, _) in enumerate(self.commits):
             write = self.writes[operation]
             if write.get("seen_body") is not None:
-                yield f"SELECT jsonb_build_array('replaced', {operation}, body) FROM {write['mutation'].removeprefix('edit_')} WHERE id = {write['args']['id']}"
+                table, row_id = write["calls"][0]["mutation"].removeprefix("edit_"), write["calls"][0]["args"]["id"]
+                yield f"SELECT jsonb_build_array('replaced', {operation}, body) FROM {table} WHERE id = {row_id}"
             yield f"SELECT jsonb_build_array('verdict', {operation}, run_write({format_write(write)}, true))"
-            yield "SELECT list_changed_results()" + "; VACUUM ANALYZE jobs, tasks, ledgers, queries, rejected_writes" * (index % 100 == 0)
+            yield "SELECT list_changed_results()" + "; VACUUM ANALYZE jobs, tasks, ledgers, readings, queries, rejected_writes" * (index % 50 == 0)
         yield "SELECT jsonb_build_array('unjustified', operation, first_version, last_version) FROM rejected_writes"
         for table in TABLES:
             yield f"SELECT jsonb_build_array('table', '{table}', ({format_table_query(table, self.region_id)}))"
@@ -168,25 +196,46 @@ class RegionChecker:
         for row_id, write in {own["args"]["id"]: own for own in pending_writes}.items():
             if write["reply_time"] < record["time"] and write["operation"] in self.versions:
                 row, name = rows.get(row_id), write["mutation"]
-                is_shown = not row if name == "delete_job" else name != "create_job" and not row or row and all(
+                is_shown = not row if name == "delete_job" else not name.startswith(("create_job", "create_entr")) and not row or row and all(
                     row[column] == value for column, value in write["args"].items() if column in row)
                 self.record_check("pending_write_shows", is_shown, (record["time"], write, row))
+
+    def check_awaited_verdict(self, verdict: dict, write: dict, entries: dict | None) -> None:
+        """`entries` is that query's last result before the verdict."""
+        report, is_applied = self.rejections.get(write["operation"], {}), write["operation"] in self.versions
+        expected = "rejected" if report else "applied" if is_applied else "undone"
+        self.record_check("awaited_verdict_is_final", (verdict["verdict"], verdict.get("code")) == (expected, report.get("code")), (verdict, write))
+        if entries and entries["status"] in ("current", "stale"):
+            shown_ids = {row["id"] for row in entries["rows"]}
+            for own in (own for own in list_row_writes(write) if own["mutation"] in PREDICTED_MUTATIONS["entries"]):
+                self.record_check("result_reflects_verdict", (own["args"]["id"] in shown_ids) == is_applied, (verdict, write))
+
+    def check_balance(self, result: dict, last_results: dict[str, dict], summary: str) -> None:
+        if result["query"] == "entries":
+            self.record_check("all_calls_show_together", sum_amounts(result) == 0, summary)
+        halves = [last_results.get(name, {}) for name in ("debits", "credits")]
+        if result.get("is_last") and all(own.get("status") == "current" and not own["is_awaiting_confirmation"] for own in halves):
+            self.record_check("lists_change_together", sum(map(sum_amounts, halves)) == 0, summary)
 
     def check_results(self, owner_id: int, writes: list[dict]) -> None:
         lower_bounds, last_results, write_times = {}, {}, [own["time"] for own in writes]
         for record in (own for own in self.list_records("event") if own["owner_id"] == owner_id):
             result = record["message"]
             self.record_check("no_replay", result["event"] not in ("replay", "rejection_withdrawn"), record)
+            if result["event"] == "verdict":
+                self.check_awaited_verdict(result, writes[result["mutation_id"] - 1], last_results.get("entries"))
             if result["event"] != "result":
                 continue
             name, status, rows = result["query"], result["status"], result["rows"]
             last_results[name], summary = result, f"owner {owner_id} at {record['time']:.3f}: {name} {status} {result.get('message', '')}"
             self.record_check("result_stays", status in ("current", "stale") or status == "loading" and name not in lower_bounds, summary)
+            self.check_balance(result, last_results, summary)
             if status not in ("current", "stale"):
                 continue
             first_version, last_version = self.get_version_range(writes, result["watermark"])
-            pending_writes = [own for own in writes[result["watermark"]:bisect_right(write_times, record["time"])]
-                              if own["mutation"] in PREDICTED_MUTATIONS[name]]
+            pending_writes = [own for write in writes[result["watermark"]:bisect_right(write_times, record["time"])]
+                              if self.undo_times.get((owner_id, write["mutation_id"]), math.inf) > record["time"]
+                              for own in list_row_writes(write) if own["mutation"] in PREDICTED_MUTATIONS[name]]
             if pending_writes and name not in TABLES:
                 self.record_check("list_not_emptied", rows or not result["is_complete"] or [] in self.states[owner_id, name][1], summary)
                 continue

@@ -17,7 +17,7 @@ def list_results(records: list[dict], query: str) -> list[dict]:
 
 
 def list_applied_rows(records: list[dict], kind: str) -> list[dict]:
-    operations = {own["args"]["operation"] for own in records if own["kind"] == kind and own["owner_id"] == 10}
+    operations = {own["operation"] for own in records if own["kind"] == kind and own["owner_id"] == 10 and len(own["calls"]) == 1}
     return [row for row in get_table(records, "journal") if row["operation"] in operations]
 
 
@@ -54,6 +54,25 @@ def delay_results(records: list[dict]) -> None:
             own["time"] += 10
 
 
+def find_applied_calls(records: list[dict], kind: str) -> list[dict]:
+    """Returns the journal's rows of the first applied write that has several calls."""
+    groups = ([row for row in get_table(records, "journal") if row["operation"] == own["operation"]] for own in records if own["kind"] == kind)
+    return next(own for own in groups if len(own) > 1)
+
+
+def find_verdict(records: list[dict], verdict: str) -> dict:
+    return next(own["message"] for own in records if own["kind"] == "event" and own["owner_id"] == 10 and own["message"].get("verdict") == verdict)
+
+
+def undo_applied_write(records: list[dict]) -> None:
+    find_record(records, "undo", owner_id=10).update(mutation_id=find_verdict(records, "applied")["mutation_id"], message={"ok": True})
+
+
+def hide_entries(records: list[dict]) -> None:
+    for result in list_results(records, "entries"):
+        result["rows"] = []
+
+
 def leak_file(records: list[dict]) -> None:
     other = next(own for own in records if own["kind"] == "file" and own["region_id"] != 1)
     find_record(records, "download").update(hash=other["hash"], digest=other["digest"])
@@ -61,7 +80,13 @@ def leak_file(records: list[dict]) -> None:
 
 # By the check that must fail: the change, and whether the reference database must run again.
 PLANTED_FAULTS: dict[str, tuple[Callable[[list[dict]], object], bool]] = {
-    "applied_once": (lambda records: get_table(records, "journal").append(list_applied_rows(records, "write")[-1]), False),
+    "applied_once": (lambda records: get_table(records, "journal").append(list_applied_rows(records, "write")[0]), False),
+    "all_calls_are_applied_together": (lambda records: get_table(records, "journal").remove(find_applied_calls(records, "write")[-1]), False),
+    "all_calls_show_together": (lambda records: list_results(records, "entries")[-1]["rows"].pop(), False),
+    "lists_change_together": (lambda records: [own["rows"].clear() for own in list_results(records, "debits")], False),
+    "awaited_verdict_is_final": (lambda records: find_verdict(records, "rejected").update(verdict="applied"), False),
+    "result_reflects_verdict": (hide_entries, False),
+    "undone_write_is_not_run": (undo_applied_write, False),
     "one_verdict": (lambda records: get_table(records, "journal").remove(list_applied_rows(records, "write")[-1]), False),
     "device_order": (swap_writes, False),
     "sql_commit_kept": (lose_sql_commit, False),

@@ -20,6 +20,7 @@ from typing import TextIO
 
 import harness
 from application import (
+    BULK_STATEMENTS,
     OFFICE_STATEMENTS,
     QUERIES,
     REEXECUTED_QUERIES,
@@ -36,7 +37,18 @@ OWNER_IDS = [region_id * 10 + index for region_id in REGION_IDS for index in (0,
 LAST_RELEASE_OWNER_ID = 11
 JOB_WEIGHTS = {"create_job": 3, "set_status": 6, "set_priority": 5, "set_slot": 2, "add_quantity": 4, "divide_quantity": 1, "delete_job": 1,
                "create_task": 2, "create_visit": 2}
+# A device of the last release makes none of these writes.
+NEW_WRITE_WEIGHTS = {"add_quantities": 2, "create_job_with_task": 1, "create_entries": 1, "transaction": 7}
 stop_event, record_lock, operations = threading.Event(), threading.Lock(), itertools.count(10**6)
+
+
+def create_entry_calls(generator: random.Random) -> list[dict]:
+    amount = generator.randint(1, 99)
+    return [{"mutation": "create_entry", "args": {"id": next(operations), "amount": own}} for own in (amount, -amount)]
+
+
+def add_operation(calls: list[dict], operation: int) -> list[dict]:
+    return [{**call, "args": {**call["args"], "operation": operation}} for call in calls]
 
 
 class Run:
@@ -68,12 +80,18 @@ class Run:
             except Exception:  # noqa: BLE001
                 self.log_fault(f"recorder_error {name} {traceback.format_exc()[-600:]}")
 
-    def write_in_sql(self, generator: random.Random) -> None:
+    def write_in_sql(self, generator: random.Random, is_bulk: bool = False) -> None:
         """Writes to the shard that last had the key, and looks for the present one only after an error."""
         operation = next(operations)
-        write = {"owner_id": generator.choice(OWNER_IDS), "mutation": generator.choices(list(OFFICE_STATEMENTS), [5, 6, 1, 1, 1, 1, 1, 1])[0],
-                 "args": {"operation": operation, "id": operation, "rank": generator.randrange(12), "priority": generator.randrange(100),
-                          "status": generator.choice(["open", "open", "closed"]), "body": f"office {operation}"}}
+        arguments = {"id": operation, "rank": generator.randrange(12), "priority": generator.randrange(100),
+                     "status": generator.choice(["open", "open", "closed"]), "body": f"office {operation}"}
+        if is_bulk:
+            credit, debit = create_entry_calls(generator)
+            names = generator.choices(list(BULK_STATEMENTS), k=generator.randint(1, 3)) + ["pad_readings"] * generator.choice([0, 0, 2, 7])
+            calls = [credit, *({"mutation": name, "args": arguments} for name in names), debit]
+        else:
+            calls = [{"mutation": generator.choices(list(OFFICE_STATEMENTS), [5, 6, 1, 1, 1, 1, 1, 1])[0], "args": arguments}]
+        write = {"owner_id": generator.choice(OWNER_IDS), "operation": operation, "calls": add_operation(calls, operation)}
         self.write_record("office_write", **write)
         region_id = write["owner_id"] // 10
         sql = f"BEGIN; SELECT run_write({format_write(write)}, true); SELECT pg_sleep({generator.choice([0] * 9 + [0.3])}); COMMIT"
@@ -98,6 +116,7 @@ class Run:
         steps = [(device.run_step, options.write_interval_s) for device in devices] + [(self.write_in_sql, 0.4)] * 3 + [
             (lambda generator: generator.choice(self.shards).inject_node_fault(generator, self.log_fault), options.node_fault_interval_s),
             (lambda generator: generator.choice(self.shards).inject_database_fault(generator, self.log_fault), options.database_fault_interval_s),
+            (lambda generator: self.write_in_sql(generator, is_bulk=True), options.bulk_interval_s),
             (self.move_random_key, options.move_interval_s)]
         threads = [threading.Thread(target=self.repeat_step, args=(*step, str(index)), daemon=True) for index, step in enumerate(steps)]
         for thread in threads:
@@ -168,13 +187,19 @@ class RecordedDevice(harness.Device):
         return not status["pending_write_count"] and confirmed_time > quiet_time and all(own["status"] == "current" for own in self.last_results.values())
 
     def send_write(self, mutation: str, arguments: dict, seen_body: str | None = None, kill_delay_s: float | None = None) -> None:
-        arguments = {"operation": next(operations), **arguments}
+        self.send_calls([{"mutation": mutation, "args": arguments}], seen_body, kill_delay_s)
+
+    def send_calls(self, calls: list[dict], seen_body: str | None = None, kill_delay_s: float | None = None) -> int | None:
+        """Makes one write, which is a transaction if it has several calls. Returns its id if it is saved."""
+        operation = next(operations)
+        calls = add_operation(calls, operation)
+        request = {"op": "run_transaction", "calls": calls} if len(calls) > 1 else {"op": "mutate", **calls[0]}
         previous_id = None if kill_delay_s is None else self.get_status()["last_mutation_id"]
-        self.run.write_record("write", owner_id=self.owner_id, mutation=mutation, args=arguments, seen_body=seen_body)
+        self.run.write_record("write", owner_id=self.owner_id, operation=operation, calls=calls, seen_body=seen_body)
         if kill_delay_s is None:
-            reply = self.try_request("mutate", mutation=mutation, args=arguments)
+            reply = self.try_request(**request)
         else:
-            print(json.dumps({"id": 1, "op": "mutate", "mutation": mutation, "args": arguments}), file=self.process.stdin, flush=True)
+            print(json.dumps({"id": 1, **request}), file=self.process.stdin, flush=True)
             time.sleep(kill_delay_s)
             self.run.log_fault(f"device_kill {self.owner_id}")
             self.stop()
@@ -182,10 +207,22 @@ class RecordedDevice(harness.Device):
             self.start()
             last_id = self.get_status()["last_mutation_id"]
             reply = {"mutation_id": last_id} if was_answered or last_id > previous_id else {"error": {"code": "killed"}}
-        self.run.write_record("reply", owner_id=self.owner_id, operation=arguments["operation"], message=reply)
+        self.run.write_record("reply", owner_id=self.owner_id, operation=operation, message=reply)
+        if "mutation_id" in reply and not self.is_last_release:
+            answer = self.send_request("get_verdict", mutation_id=reply["mutation_id"])
+            if answer["verdict"] != "pending":
+                self.events.append({**answer, "event": "verdict", "mutation_id": reply["mutation_id"]})
+        return reply.get("mutation_id")
 
-    def write_job(self, generator: random.Random, name: str | None = None, kill_delay_s: float | None = None) -> None:
-        name = name or generator.choices(list(JOB_WEIGHTS), JOB_WEIGHTS.values())[0]
+    def create_calls(self, generator: random.Random, name: str | None, weights: dict[str, int]) -> list[dict]:
+        name = name or generator.choices(list(weights), weights.values())[0]
+        if name == "transaction":
+            credit, debit = create_entry_calls(generator)
+            # Two visits in one transaction would count as an undeclared trigger that shares one.
+            weights = {**weights, "transaction": 0, "create_visit": 0}
+            return [credit, *(call for _ in range(generator.choice([0, 1, 2, 5])) for call in self.create_calls(generator, None, weights)), debit]
+        if name == "create_entries":
+            return [{"mutation": name, "args": {"ids": [next(operations) for _ in range(3)], "amounts": [5, -2, -3]}}]
         rows = self.get_rows(generator.choice(["jobs", "jobs", "top_jobs"])) or self.get_rows("jobs")
         job, new_id = generator.choice(rows[-4:] if generator.random() < 0.3 else rows), next(operations)
         arguments = {
@@ -198,8 +235,17 @@ class RecordedDevice(harness.Device):
             "delete_job": {},
             "create_task": {"id": new_id, "job_id": job["id"], "minutes": generator.randrange(50)},
             "create_visit": {"id": new_id, "minutes": generator.randrange(10, 20)},
+            "create_job_with_task": {"id": new_id, "priority": generator.randrange(100)},
+            "add_quantities": {"items": [{"id": own["id"], "amount": generator.randint(-3, 4)} for own in generator.sample(rows, min(len(rows), 3))]},
         }[name]
-        self.send_write(name, {"id": job["id"], **arguments}, kill_delay_s=kill_delay_s)
+        return [{"mutation": name, "args": arguments if "items" in arguments else {"id": job["id"], **arguments}}]
+
+    def write_job(self, generator: random.Random, name: str | None = None, kill_delay_s: float | None = None) -> None:
+        weights = JOB_WEIGHTS if self.is_last_release else JOB_WEIGHTS | NEW_WRITE_WEIGHTS
+        mutation_id = self.send_calls(self.create_calls(generator, name, weights), kill_delay_s=kill_delay_s)
+        if mutation_id and not self.is_last_release and generator.random() < 0.15:
+            reply = self.try_request("undo_write", mutation_id=mutation_id)
+            self.run.write_record("undo", owner_id=self.owner_id, mutation_id=mutation_id, message=reply)
 
     def edit_text(self, generator: random.Random, table: str) -> None:
         """Makes successive edits of one row, each of which expects the revision that the previous one produces."""
@@ -271,9 +317,9 @@ class RecordedDevice(harness.Device):
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="An interval of 0 turns that activity off.")
     parser.add_argument("output_directory", type=lambda text: Path(text).resolve())
-    parser.add_argument("--limits", type=json.loads, default={}, help="the nodes' [limits], as a JSON object")
+    parser.add_argument("--limits", type=json.loads, default={"view_memory_mb": 256}, help="the nodes' [limits], as a JSON object")
     for name, default in {"seed": 1, "duration-s": 90.0, "write-interval-s": 0.6, "node-fault-interval-s": 4.0,
-                          "database-fault-interval-s": 7.0, "move-interval-s": 8.0}.items():
+                          "database-fault-interval-s": 7.0, "move-interval-s": 8.0, "bulk-interval-s": 6.0}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     options = parser.parse_args()
     directory = options.output_directory

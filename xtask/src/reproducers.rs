@@ -9,6 +9,7 @@ use crate::command::{create_command, get_repository_root, run_command};
 use crate::{mobile, rust, upgrade, web};
 
 const DIRECTORY: &str = "testing/reproducers";
+const OUTSIDE_CHECK_DIRECTORY: &str = "testing/outside-check";
 const RUFF_VERSION: &str = "0.16.9";
 
 /// Run the scripts of fixed and open bugs (docs/contributing/reproducers.md).
@@ -20,7 +21,8 @@ pub struct Arguments {
 }
 
 pub fn run_lints() -> anyhow::Result<()> {
-    run_command(create_command(install_ruff()?, "check --no-cache").arg(DIRECTORY))
+    let directories = [DIRECTORY, OUTSIDE_CHECK_DIRECTORY];
+    run_command(create_command(install_ruff()?, "check --no-cache").args(directories))
 }
 
 fn install_ruff() -> anyhow::Result<PathBuf> {
