@@ -7,7 +7,7 @@ see one that a failover can lose. It has no disk, and it must start within secon
 
 ## Transport
 
-`pgwire-replication` does the connection, TLS and feedback. Its TLS upgrade is public, so the SQL connections use it too
+`pgwire-replication` does the framing and TLS, and did the whole connection until [open transactions](bulk-transactions.md) were needed. Its TLS upgrade is public, so the SQL connections use it too
 (`connect_raw` on the upgraded socket) and `sslmode` means the same on both; `tokio-postgres` alone does not know `verify-full`.
 The row parser is 110 lines of our own rather than `pg_walstream`: it borrows from the message, so an update's unchanged columns
 are recognised by comparing bytes and are decoded once.

@@ -52,7 +52,6 @@ checkpoint went out after 5 ms and took the stock list along. The second change 
   consults once. A new slice can miss changes that were routed before its key was registered, and `TransactionBuffer` repairs exactly that only if it has every
   transaction that a snapshot may not see. So the buffer must stay complete, and shared, while only the lookups are skipped. A relay that drops changes needs more:
   it must acknowledge a key at a position, and the fetch must wait for a snapshot that sees every transaction before that position. Re-executed queries need all changes of their tables.
-- A bulk transaction still delays every list.
 
 ## Against 0.3.0
 

@@ -43,8 +43,11 @@ pub struct Options {
     /// A push that would make the queue longer than this is answered with `Retry`.
     pub queued_mutation_count_max: usize,
     /// The memory that one transaction's decoded rows may take. Beyond it, the transaction's
-    /// largest tables are reported as `Change::Invalidate`.
+    /// largest tables are reported as `Change::Bulk`. The open transactions share one such limit.
     pub transaction_bytes_max: usize,
+    /// The server sends a block of its largest open transaction when they all take this much of its
+    /// memory, and other commits wait for one block. It is `logical_decoding_work_mem`, at least 64 kB.
+    pub block_bytes: usize,
     /// The nodes of a shard share one replication slot, which one of them relays. With `false`, this
     /// node has its own, so no other node's death or pause delays its stream. That is not the default
     /// because each slot adds over a tenth to the primary's CPU per write (journal/change-stream.md).
@@ -82,6 +85,7 @@ impl Options {
             has_pipelined_commits: false,
             queued_mutation_count_max: 500_000,
             transaction_bytes_max: 256 << 20,
+            block_bytes: 16 << 20,
             has_relay: true,
             relay_address: None,
             abandoned_slot_timeout: Duration::from_secs(120),

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use muster_plan::{Name, QualifiedName, Table, Type, Value};
 use muster_protocol::Position;
 
+use crate::BulkChange;
+
 #[derive(Clone, Debug)]
 pub enum StreamEvent {
     /// The stream starts at this position and earlier state is void. Every commit at or before it
@@ -23,8 +25,6 @@ pub struct Transaction {
     /// The end of the commit record.
     pub position: Position,
     pub changes: Vec<Change>,
-    /// The invalidated tables from which it has deleted rows.
-    pub purged_tables: Vec<QualifiedName>,
     /// An estimate of the memory of `changes`.
     pub size_bytes: usize,
     /// The number of the barrier of this node that the transaction carries. It implies all lower ones.
@@ -36,7 +36,10 @@ pub enum Change {
     /// An insert has no `old` and a delete has no `new`. Both hold every column of `relation`,
     /// unchanged TOAST values included. A partition's rows are reported under its root table.
     Row { relation: Arc<Relation>, old: Option<Vec<Value>>, new: Option<Vec<Value>> },
-    /// The table changed without row events (TRUNCATE, DDL, or a transaction too large to buffer).
+    /// Rows that were too many to buffer. It precedes the transaction's rows, which can be of
+    /// the same table if that has partitions.
+    Bulk(Arc<BulkChange>),
+    /// The table changed without row events, as by TRUNCATE or DDL.
     Invalidate(QualifiedName),
 }
 
@@ -44,6 +47,7 @@ impl Change {
     pub fn get_table(&self) -> &QualifiedName {
         match self {
             Self::Row { relation, .. } => &relation.name,
+            Self::Bulk(bulk) => &bulk.relation.name,
             Self::Invalidate(name) => name,
         }
     }

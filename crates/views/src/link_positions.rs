@@ -40,6 +40,9 @@ impl Route {
                 indexes.any(|index| old[index] != new[index] || old[index] == Value::Unknown)
             }
             Change::Row { .. } => false,
+            Change::Bulk(bulk) => self.get_mapping(&bulk.relation).ok().is_none_or(|mapping| {
+                bulk.summary.has_update(self.link_columns.iter().map(|&column| mapping[column]))
+            }),
             Change::Invalidate(_) => true,
         }
     }

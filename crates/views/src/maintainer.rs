@@ -168,6 +168,10 @@ impl Maintainer {
                     Err(error) => Some(error),
                 }
             }
+            Change::Bulk(bulk) => match self.registry.router.routes[route].find_bulk_views(bulk) {
+                Ok(ids) => return ids.into_iter().for_each(|id| self.registry.reload_view(id)),
+                Err(_) => None,
+            },
             Change::Invalidate(_) => None,
         };
         for id in self.registry.router.routes[route].get_all_views() {
@@ -328,7 +332,7 @@ impl Maintainer {
                     }
                     replayed.push((relation, [old, new]));
                 }
-                Change::Invalidate(name) if name == table => return self.retry_batch(batch),
+                _ if change.get_table() == table => return self.retry_batch(batch),
                 _ => {}
             }
         }

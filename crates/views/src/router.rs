@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_plan::{QualifiedName, RowScope, Value};
 use muster_protocol::Position;
-use muster_stream::Relation;
+use muster_stream::{BulkChange, Relation};
 use smallvec::SmallVec;
 
 use crate::error::ViewError;
@@ -86,7 +86,25 @@ impl Route {
     }
 
     pub fn get_all_views(&self) -> Vec<ViewId> {
-        let mut ids: Vec<ViewId> = self.views.values().flatten().copied().collect();
+        self.filter_views(|_| true)
+    }
+
+    /// The views with a slice in which `bulk` may have changed a row.
+    pub fn find_bulk_views(&mut self, bulk: &BulkChange) -> Result<Vec<ViewId>, ViewError> {
+        let mapping = self.get_mapping(&bulk.relation)?;
+        if !bulk.summary.may_change(mapping.iter().copied()) {
+            return Ok(Vec::new());
+        }
+        let access = &self.program.sources[self.source];
+        let columns = access.equalities.iter().map(|(column, _)| column);
+        let columns =
+            Vec::from_iter(columns.chain(&access.lookup_columns).map(|&own| mapping[own]));
+        Ok(self.filter_views(|key| bulk.summary.may_have_key(&columns, key)))
+    }
+
+    fn filter_views(&self, has_key: impl Fn(&[u8]) -> bool) -> Vec<ViewId> {
+        let slices = self.views.iter().filter(|(key, _)| has_key(key));
+        let mut ids: Vec<ViewId> = slices.flat_map(|(_, ids)| ids).copied().collect();
         ids.sort_unstable();
         ids.dedup();
         ids

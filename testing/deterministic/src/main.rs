@@ -30,6 +30,9 @@ struct Arguments {
     /// Makes half of the writes transactions of up to four mutations.
     #[arg(long)]
     transactions: bool,
+    /// Gives the nodes some commits as summaries of their rows.
+    #[arg(long)]
+    bulk_changes: bool,
     /// Runs only this seed, and prints every step.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["histories", "first_seed"])]
     replay: Option<u64>,
@@ -44,6 +47,7 @@ fn main() -> ExitCode {
         is_traced: arguments.replay.is_some(),
         partition_count: arguments.partitions,
         has_transactions: arguments.transactions,
+        has_bulk_changes: arguments.bulk_changes,
         ..Options::default()
     };
     let thread_count = arguments

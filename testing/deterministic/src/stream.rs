@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use muster_plan::Name;
 use muster_protocol::Position;
-use muster_stream::{Change, Relation, StreamEvent, Transaction};
+use muster_stream::{BulkChange, Change, Relation, RowSummary, StreamEvent, Transaction};
 use rand::Rng;
 
 use crate::Branch;
@@ -54,7 +54,6 @@ impl Stream {
             .filter(|(sender, _)| *sender == incarnation)
             .map(|(_, number)| number);
         Transaction {
-            purged_tables: Vec::new(),
             xid: commit.xid,
             size_bytes: changes.len() * 1024,
             changes: changes.collect(),
@@ -62,6 +61,22 @@ impl Stream {
             barrier,
         }
     }
+}
+
+/// Replaces the rows of the table that `changes[index]` names with their summary.
+fn summarize_table(changes: &mut Vec<Change>, index: usize) {
+    let Change::Row { relation, .. } = changes[index].clone() else { return };
+    let mut summary = RowSummary::new(relation.columns.iter().map(|(_, own)| own.as_ref()));
+    for change in changes.extract_if(.., |change| *change.get_table() == relation.name) {
+        let Change::Row { old, new, .. } = change else { unreachable!("a rewrite has no rows") };
+        summary.has_insertion_or_deletion |= old.is_none() || new.is_none();
+        for (index, column) in summary.columns.iter_mut().enumerate() {
+            let values = Vec::from_iter(old.iter().chain(&new).map(|row| &row[index]));
+            column.is_updated |= values.first() != values.last();
+            values.into_iter().for_each(|value| column.add_value(value, &mut Vec::new()));
+        }
+    }
+    changes.insert(0, Change::Bulk(Arc::new(BulkChange { relation, summary })));
 }
 
 impl World {
@@ -101,9 +116,12 @@ impl World {
             stream.position.lsn += 1;
             let commit = &self.primary.get_log()[stream.position.lsn as usize];
             self.coverage.record_if(commit.work.is_rewrite, Branch::TableInvalidated);
-            events.push(StreamEvent::Transaction(Arc::new(
-                stream.create_transaction(commit, state.incarnation),
-            )));
+            let mut transaction = stream.create_transaction(commit, state.incarnation);
+            let change_count = transaction.changes.len();
+            if self.options.has_bulk_changes && change_count > 0 && self.rng.random_bool(0.3) {
+                summarize_table(&mut transaction.changes, self.rng.random_range(0..change_count));
+            }
+            events.push(StreamEvent::Transaction(Arc::new(transaction)));
         }
         stream.released_at = Some(self.now);
         self.trace(format_args!("node {node} releases up to LSN {last_lsn}"));

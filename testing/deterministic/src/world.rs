@@ -38,6 +38,8 @@ pub struct Options {
     pub partition_count: Option<std::num::NonZeroUsize>,
     /// Half of the writes are transactions of up to four mutations.
     pub has_transactions: bool,
+    /// A node gets some commits as summaries of their rows, as if they were too large to buffer.
+    pub has_bulk_changes: bool,
     /// Deliberate bugs, to show that the checks detect them.
     pub device_faults: muster_device::Faults,
     #[cfg(feature = "test-faults")]

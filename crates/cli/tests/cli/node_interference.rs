@@ -40,7 +40,7 @@ type Case = fn(&Fixture);
 #[test]
 #[ignore = "a benchmark: run it with --release -- --ignored --nocapture; CASES=NAME,NAME selects cases"]
 fn measure_interference() {
-    let cases: [(&str, Case); 12] = [
+    let cases: [(&str, Case); 14] = [
         ("nothing", do_nothing),
         ("locked_table", lock_table),
         ("write_timeouts", time_out_writes),
@@ -48,6 +48,8 @@ fn measure_interference() {
         ("slow_queries", run_slow_queries),
         ("shrinking_count", shrink_count),
         ("abandoned_searches", update_abandoned_searches),
+        ("bulk_update", update_rows),
+        ("bulk_insert", insert_rows),
         ("purge", purge_rows),
         ("unpublished_insert", insert_unpublished_rows),
         ("open_transaction", drop_replication_during_transaction),

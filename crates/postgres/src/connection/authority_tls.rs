@@ -1,15 +1,12 @@
 //! `sslmode=verify-ca`, which checks the server's authority and not its name.
 //!
-//! `pgwire-replication` 0.5 checks the name in this mode too, and takes neither a verifier nor an open
-//! connection. So its client reaches a connection of this module through a private Unix socket.
+//! `pgwire-replication` 0.5 checks the name in this mode too, and takes no verifier.
 
 use std::fmt::Display;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
-use pgwire_replication::{PgWireError, ReplicationConfig, SslMode, TlsConfig};
+use pgwire_replication::{PgWireError, SslMode, TlsConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{WebPkiServerVerifier, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::CryptoProvider;
@@ -18,7 +15,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, UnixListener};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -43,33 +40,6 @@ pub(super) async fn start_tls(
         return Err(create_error(host, "the server does not support TLS"));
     }
     connector.connect(name, socket).await.map_err(|own| create_error("TLS handshake failed", own))
-}
-
-/// Makes `config` lead to `server`, for one connection that opens within `timeout`.
-pub(super) fn route_replication(
-    config: &mut ReplicationConfig,
-    server: TlsStream<TcpStream>,
-    timeout: Duration,
-) -> Result<(), Error> {
-    let directory = (tempfile::Builder::new().prefix("muster"))
-        .permissions(PermissionsExt::from_mode(0o700))
-        .tempdir()?;
-    (config.host, config.tls) = (directory.path().display().to_string(), TlsConfig::disabled());
-    let listener = UnixListener::bind(config.unix_socket_path())?;
-    tokio::spawn(async move {
-        let Ok(Ok((client, _))) = tokio::time::timeout(timeout, listener.accept()).await else {
-            return;
-        };
-        drop((listener, directory));
-        let (mut client_reader, mut client_writer) = client.into_split();
-        let (mut server_reader, mut server_writer) = tokio::io::split(server);
-        // The client notices the end of either direction as that of its connection.
-        tokio::select! {
-            _ = tokio::io::copy(&mut client_reader, &mut server_writer) => {}
-            _ = tokio::io::copy(&mut server_reader, &mut client_writer) => {}
-        }
-    });
-    Ok(())
 }
 
 fn create_error(subject: impl Display, cause: impl Display) -> Error {

@@ -5,6 +5,7 @@ mod configuration;
 mod message_limit;
 mod parameters;
 mod password_file;
+mod replication;
 mod traffic;
 
 use std::collections::BTreeMap;
@@ -15,8 +16,8 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use pgwire_replication::PgWireError;
 use pgwire_replication::tls::rustls::maybe_upgrade_to_tls;
-use pgwire_replication::{PgWireError, ReplicationConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::Instant;
@@ -29,6 +30,7 @@ use self::configuration::Configuration;
 pub(crate) use self::configuration::Endpoint;
 use self::message_limit::{LimitedReader, MessageLimit};
 use self::parameters::Parameters;
+pub(crate) use self::replication::ReplicationConnection;
 pub(crate) use self::traffic::Traffic;
 use crate::error::{Error, run_with_timeout};
 
@@ -70,6 +72,10 @@ impl Connection {
     }
 }
 
+trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
 /// A server that is not in recovery.
 pub(crate) struct Candidate {
     pub endpoint: Endpoint,
@@ -98,31 +104,34 @@ impl Connector {
     }
 
     pub async fn open(&self, endpoint: &Endpoint) -> Result<Connection, Error> {
-        let configuration = &self.configuration;
-        run_with_timeout("connecting to PostgreSQL", configuration.connect_timeout, async {
-            let Endpoint { host, address, port } = endpoint;
-            if endpoint.is_unix_socket() {
-                let socket = UnixStream::connect(format!("{address}/.s.PGSQL.{port}")).await?;
-                return self.authenticate(socket, endpoint, Ipv4Addr::LOCALHOST.into()).await;
-            }
-            let socket = self.connect_socket(address, *port).await?;
-            let (tls, local_ip) =
-                (configuration.get_tls_config(endpoint), socket.local_addr()?.ip());
-            if authority_tls::is_needed(&tls) {
-                let socket = authority_tls::start_tls(socket, &tls, host).await?;
-                return self.authenticate(socket, endpoint, local_ip).await;
-            }
-            match maybe_upgrade_to_tls(socket, &tls, host).await {
-                Err(PgWireError::Tls(cause)) if configuration.ssl_mode.is_none() => {
-                    Err(Error::Replication(PgWireError::Tls(format!(
-                        "{cause}. For another machine, sslmode defaults to verify-full: name the \
-                         server's authority with sslrootcert=FILE, or choose another sslmode"
-                    ))))
-                }
-                socket => self.authenticate(socket?, endpoint, local_ip).await,
-            }
+        run_with_timeout("connecting to PostgreSQL", self.configuration.connect_timeout, async {
+            let (socket, local_ip) = self.open_socket(endpoint).await?;
+            self.authenticate(socket, endpoint, local_ip).await
         })
         .await
+    }
+
+    /// Negotiates TLS. Also returns this end's address, or loopback for a Unix socket.
+    async fn open_socket(&self, endpoint: &Endpoint) -> Result<(Box<dyn Socket>, IpAddr), Error> {
+        let (configuration, Endpoint { host, address, port }) = (&self.configuration, endpoint);
+        if endpoint.is_unix_socket() {
+            let socket = UnixStream::connect(format!("{address}/.s.PGSQL.{port}")).await?;
+            return Ok((Box::new(socket), Ipv4Addr::LOCALHOST.into()));
+        }
+        let socket = self.connect_socket(address, *port).await?;
+        let (tls, local_ip) = (configuration.get_tls_config(endpoint), socket.local_addr()?.ip());
+        if authority_tls::is_needed(&tls) {
+            return Ok((Box::new(authority_tls::start_tls(socket, &tls, host).await?), local_ip));
+        }
+        match maybe_upgrade_to_tls(socket, &tls, host).await {
+            Err(PgWireError::Tls(cause)) if configuration.ssl_mode.is_none() => {
+                Err(Error::Replication(PgWireError::Tls(format!(
+                    "{cause}. For another machine, sslmode defaults to verify-full: name the \
+                     server's authority with sslrootcert=FILE, or choose another sslmode"
+                ))))
+            }
+            socket => Ok((Box::new(socket?), local_ip)),
+        }
     }
 
     async fn connect_socket(&self, address: &str, port: u16) -> Result<TcpStream, Error> {
@@ -137,33 +146,15 @@ impl Connector {
         Ok(socket)
     }
 
-    /// Makes `config` usable for one connection to `endpoint`.
-    pub async fn prepare_replication(
-        &self,
-        endpoint: &Endpoint,
-        mut config: ReplicationConfig,
-    ) -> Result<ReplicationConfig, Error> {
-        if authority_tls::is_needed(&config.tls) {
-            let timeout = self.configuration.connect_timeout;
-            let connect = async {
-                let socket = self.connect_socket(&endpoint.address, endpoint.port).await?;
-                authority_tls::start_tls(socket, &config.tls, &endpoint.host).await
-            };
-            let socket = run_with_timeout("connecting for replication", timeout, connect).await?;
-            authority_tls::route_replication(&mut config, socket, timeout)?;
-        }
-        Ok(config)
-    }
-
     async fn authenticate(
         &self,
-        socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        socket: Box<dyn Socket>,
         endpoint: &Endpoint,
         local_ip: IpAddr,
     ) -> Result<Connection, Error> {
         let Configuration { user, database, options, application_name, .. } = &self.configuration;
         let mut config = tokio_postgres::Config::new();
-        // `open` has negotiated TLS, with the same code as the replication connection.
+        // `open_socket` has negotiated TLS.
         config.ssl_mode(SslMode::Disable).user(user).dbname(database);
         config.options(format!("{options} {DIRECT_OPTION} {ISOLATION_OPTION}"));
         config.application_name(application_name.as_deref().unwrap_or(APPLICATION_NAME));
@@ -263,24 +254,6 @@ impl Connector {
         let timeline: Option<u32> = row.get(1);
         self.newest_timeline.fetch_max(timeline.unwrap_or_default(), Ordering::Relaxed);
         Ok(timeline.map(|timeline| Candidate { endpoint: endpoint.clone(), timeline, connection }))
-    }
-
-    /// `settings` are startup options, which override those of the URL.
-    pub fn create_replication_config(
-        &self,
-        endpoint: &Endpoint,
-        slot: &str,
-        publication: &str,
-        settings: &str,
-    ) -> ReplicationConfig {
-        let Configuration { user, database, options, .. } = &self.configuration;
-        let password = self.configuration.get_password(endpoint).unwrap_or_default();
-        ReplicationConfig::new(&endpoint.address, user, password, database, slot, publication)
-            .with_port(endpoint.port)
-            .with_tls(self.configuration.get_tls_config(endpoint))
-            .with_options(format!("{options} {settings}"))
-            // Not the URL's name, which could be listed in `synchronous_standby_names`.
-            .with_application_name(format!("{APPLICATION_NAME}_stream"))
     }
 }
 

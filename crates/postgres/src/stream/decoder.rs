@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Buf;
 use foldhash::HashMap;
 use muster_plan::{QualifiedName, Type, Value};
-use muster_stream::{Change, Relation};
+use muster_stream::{BulkChange, Change, Relation, RowSummary};
 use tokio_postgres::Client;
 
 use super::pgoutput::{Datum, Message, RelationMessage, Tuple, parse_message};
@@ -28,8 +29,8 @@ pub(super) struct Decoder {
     tables: HashMap<u32, TableState>,
     changes: Vec<Change>,
     invalid_tables: Vec<QualifiedName>,
-    /// The tables from which the current transaction has deleted rows.
-    purged_tables: Vec<QualifiedName>,
+    /// They precede the rows in `changes`, and do not count towards `size_bytes_max`.
+    bulk_changes: Vec<BulkChange>,
     /// The relations of the current transaction whose owner is unknown.
     unowned_ids: Vec<u32>,
     size_bytes: usize,
@@ -42,7 +43,7 @@ impl Decoder {
             tables: HashMap::default(),
             changes: Vec::new(),
             invalid_tables: Vec::new(),
-            purged_tables: Vec::new(),
+            bulk_changes: Vec::new(),
             unowned_ids: Vec::new(),
             size_bytes: 0,
             size_bytes_max,
@@ -68,11 +69,6 @@ impl Decoder {
                     self.resolve_table(relation_id, client).await?;
                     table = get_table(&mut self.tables, relation_id)?;
                 }
-                let purged = table
-                    .owner
-                    .as_ref()
-                    .filter(|own| new.is_none() && !self.purged_tables.contains(own));
-                self.purged_tables.extend(purged.cloned());
                 if table.owner.as_ref().is_none_or(|own| self.invalid_tables.contains(own)) {
                     return Ok(());
                 }
@@ -86,7 +82,6 @@ impl Decoder {
             Message::Truncate(relation_ids) => {
                 for relation_id in relation_ids {
                     if let Some(name) = self.find_owner(relation_id, client).await? {
-                        self.purged_tables.push(name.clone());
                         self.invalidate_table(name);
                     }
                 }
@@ -146,9 +141,29 @@ impl Decoder {
         }
     }
 
-    /// The invalidated tables from which the transaction has deleted rows. Precedes [`Self::finish_transaction`].
-    pub fn list_purged_tables(&self) -> Vec<QualifiedName> {
-        self.invalid_tables.iter().filter(|own| self.purged_tables.contains(own)).cloned().collect()
+    /// `content` is that of an [`super::event::Event::Summary`].
+    pub async fn handle_summary(
+        &mut self,
+        mut content: &[u8],
+        client: &Client,
+    ) -> Result<(), Error> {
+        let (Ok(id), Some(summary)) = (content.try_get_u32(), RowSummary::decode(content)) else {
+            return Err(Error::Interrupted("malformed summary of a table's rows".into()));
+        };
+        if !get_table(&mut self.tables, id)?.is_resolved {
+            self.resolve_table(id, client).await?;
+        }
+        let table = get_table(&mut self.tables, id)?;
+        let is_usable =
+            |own: &Arc<Relation>| table.is_resolved && own.columns.len() == summary.columns.len();
+        match (table.owner.clone(), table.relation.clone().filter(is_usable)) {
+            (None, _) => {}
+            (Some(name), Some(relation)) if !self.invalid_tables.contains(&name) => {
+                self.bulk_changes.push(BulkChange { relation, summary });
+            }
+            (Some(name), _) => self.invalidate_table(name),
+        }
+        Ok(())
     }
 
     /// Returns the transaction's changes, invalidations first, and the memory that they take.
@@ -158,19 +173,23 @@ impl Decoder {
             self.tables.values_mut().for_each(|table| drop(table.owner.take_if(|own| own == name)));
         }
         let mut changes = std::mem::take(&mut self.changes);
-        changes.splice(0..0, self.invalid_tables.drain(..).map(Change::Invalidate));
+        self.bulk_changes.retain(|bulk| !self.invalid_tables.contains(&bulk.relation.name));
+        let summary_bytes: usize =
+            self.bulk_changes.iter().map(|bulk| bulk.summary.get_size_bytes()).sum();
+        let bulk_changes = self.bulk_changes.drain(..).map(|bulk| Change::Bulk(bulk.into()));
+        let invalidations = self.invalid_tables.drain(..).map(Change::Invalidate);
+        changes.splice(0..0, invalidations.chain(bulk_changes));
         if self.size_bytes > 0 {
             self.tables.values_mut().for_each(|table| table.size_bytes = 0);
         }
         self.unowned_ids.clear();
-        self.purged_tables.clear();
-        (changes, std::mem::take(&mut self.size_bytes))
+        (changes, std::mem::take(&mut self.size_bytes) + summary_bytes)
     }
 
     fn add_change(&mut self, id: u32, change: Change, wire_bytes: usize) -> Result<(), Error> {
         let Change::Row { old, new, .. } = &change else { return Ok(()) };
         let value_count: usize = old.iter().chain(new).map(Vec::len).sum();
-        let size_bytes = size_of::<Change>() + value_count * size_of::<Value>() + wire_bytes;
+        let size_bytes = estimate_row_size(value_count, wire_bytes);
         get_table(&mut self.tables, id)?.size_bytes += size_bytes;
         self.size_bytes += size_bytes;
         self.changes.push(change);
@@ -196,6 +215,11 @@ impl Decoder {
             self.invalid_tables.push(name);
         }
     }
+}
+
+/// The memory of a decoded change with `value_count` values, whose message has `wire_bytes`.
+pub(super) fn estimate_row_size(value_count: usize, wire_bytes: usize) -> usize {
+    size_of::<Change>() + value_count * size_of::<Value>() + wire_bytes
 }
 
 fn get_table(tables: &mut HashMap<u32, TableState>, id: u32) -> Result<&mut TableState, Error> {

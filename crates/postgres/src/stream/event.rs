@@ -33,6 +33,8 @@ impl Commit {
 pub(super) enum Event {
     /// A message of pgoutput.
     Data(Bytes),
+    /// A relation's id and a `RowSummary`, in place of that relation's rows.
+    Summary(Bytes),
     /// A relay's heartbeat is one without content.
     Barrier(Bytes),
     Invalidation(Bytes),
@@ -47,6 +49,7 @@ pub(super) fn encode_event(event: &Event, mut write: impl FnMut(&[u8])) {
     let commit_bytes;
     let (tag, content): (u8, &[u8]) = match event {
         Event::Data(content) => (b'D', content),
+        Event::Summary(content) => (b'S', content),
         Event::Barrier(content) => (b'B', content),
         Event::Invalidation(content) => (b'I', content),
         Event::Commit { commit: Commit { lsn, xid, time_microseconds }, end_lsn } => {
@@ -64,6 +67,7 @@ pub(super) fn encode_event(event: &Event, mut write: impl FnMut(&[u8])) {
 pub(super) fn decode_event(mut frame: Bytes) -> Option<Event> {
     Some(match frame.try_get_u8().ok()? {
         b'D' => Event::Data(frame),
+        b'S' => Event::Summary(frame),
         b'B' => Event::Barrier(frame),
         b'I' => Event::Invalidation(frame),
         b'C' => {

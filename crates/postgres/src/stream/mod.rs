@@ -15,6 +15,7 @@ mod failover_slot;
 mod gate;
 mod history;
 mod maintenance;
+mod open_transactions;
 mod output;
 mod pgoutput;
 mod reader;

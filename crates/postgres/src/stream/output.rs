@@ -18,7 +18,6 @@ pub(super) struct DecodedTransaction {
     pub commit: Commit,
     pub end_lsn: u64,
     pub changes: Vec<Change>,
-    pub purged_tables: Vec<muster_plan::QualifiedName>,
     pub size_bytes: usize,
     /// This node's barrier, if the transaction is one.
     pub barrier: Option<Barrier>,
@@ -28,14 +27,7 @@ impl DecodedTransaction {
     /// Only says that the stream is working on the next transaction. No commit has its LSN, 0.
     pub fn create_placeholder() -> Self {
         let commit = Commit { lsn: 0, xid: 0, time_microseconds: 0 };
-        Self {
-            commit,
-            end_lsn: 0,
-            changes: Vec::new(),
-            purged_tables: Vec::new(),
-            size_bytes: 0,
-            barrier: None,
-        }
+        Self { commit, end_lsn: 0, changes: Vec::new(), size_bytes: 0, barrier: None }
     }
 }
 
@@ -81,13 +73,11 @@ impl Output {
 
     /// Cancelling this future is safe: the transaction is either sent and recorded, or neither.
     pub async fn release(&mut self, transaction: DecodedTransaction) {
-        let DecodedTransaction { commit, end_lsn, changes, purged_tables, size_bytes, barrier } =
-            transaction;
+        let DecodedTransaction { commit, end_lsn, changes, size_bytes, barrier } = transaction;
         // A placeholder proves no quorum, so it keeps a stream live but does not make it so.
         if end_lsn == 0 {
             if self.is_live {
                 let empty = Transaction {
-                    purged_tables: Vec::new(),
                     xid: 0,
                     position: self.position,
                     changes,
@@ -111,14 +101,8 @@ impl Output {
             drop(self.sender.reserve_many(self.sender.max_capacity()).await);
         }
         let number = barrier.map(|barrier| barrier.number);
-        let transaction = Transaction {
-            xid: commit.xid,
-            position,
-            changes,
-            purged_tables,
-            size_bytes,
-            barrier: number,
-        };
+        let transaction =
+            Transaction { xid: commit.xid, position, changes, size_bytes, barrier: number };
         self.send(StreamEvent::Transaction(Arc::new(transaction))).await;
         self.position = position;
         self.release_count += 1;

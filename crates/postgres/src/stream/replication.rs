@@ -7,24 +7,23 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use pgwire_replication::{
-    Lsn, PgWireError, ReplicationClient, ReplicationConfig, ReplicationEvent,
-};
+use bytes::Bytes;
+use pgwire_replication::{Lsn, PgWireError};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::context::{Slot, Upstream};
 use super::event::{Commit, Event};
-use super::pgoutput::replace_row_with_truncation;
+use super::open_transactions::OpenTransactions;
+use super::pgoutput::{Envelope, create_truncation, get_changed_relation, parse_envelope};
 use super::{barrier, slot};
+use crate::connection::ReplicationConnection;
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, DISABLE_TRANSACTION_TIMEOUT_SQL, Primary};
 use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
 
-const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// The messages that the client reads ahead.
-const MESSAGE_COUNT_MAX: usize = 2;
-/// A message has the old and the new version of a row, and a large set's row may have 64 MB.
-const MESSAGE_SIZE_MAX: usize = 130 << 20;
+/// How long [`Mode::Whole`] waits for a commit that may never come.
+const WHOLE_MODE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The server ends the walsender of a paused or unreachable node, which frees a temporary slot.
 const REPLICATION_SETTINGS: &str = "-c wal_sender_timeout=15s -c statement_timeout=0 \
     -c lock_timeout=0 -c idle_session_timeout=0 -c client_connection_check_interval=1s";
@@ -35,23 +34,31 @@ const INVALIDATIONS_SQL: &str = "
     FROM (SELECT schema_name, table_name FROM muster.tables
           UNION SELECT schemaname::text, tablename::text FROM pg_publication_tables WHERE pubname = $1) AS tables";
 
-/// Its socket closes when it is dropped.
-pub(super) struct Replication {
-    pub client: ReplicationClient,
-    pub slot_maintenance: JoinSet<Infallible>,
-    slot_name: String,
-    /// That of the transaction whose rows are being read.
-    commit: Option<Commit>,
-    /// The connection is in text format for one transaction, only to learn which tables that changes.
-    is_text: bool,
-    /// What replaces a transaction that was skipped.
-    substitutes: VecDeque<Event>,
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    /// The server sends a large transaction in blocks, while it is open.
+    Blocks,
+    /// A block has failed. Only a transaction that is sent whole, after its commit, can be skipped.
+    Whole { deadline: Instant },
+    /// For one transaction, only to learn which tables that changes.
+    Text,
 }
 
-impl Drop for Replication {
-    fn drop(&mut self) {
-        self.client.abort();
-    }
+/// Its socket closes when it is dropped.
+pub(super) struct Replication {
+    pub connection: ReplicationConnection,
+    pub slot_maintenance: JoinSet<Infallible>,
+    /// The connection continues with the first commit record that starts here or later.
+    pub next_lsn: u64,
+    slot_name: String,
+    mode: Mode,
+    /// That of the transaction whose rows are being read.
+    commit: Option<Commit>,
+    /// The open transaction whose block is being read.
+    block_xid: Option<u32>,
+    open_transactions: OpenTransactions,
+    /// The rest of a transaction that was sent in blocks, or what replaces one that was skipped.
+    queued_events: VecDeque<Event>,
 }
 
 /// Whether `error` is about the slot or the WAL at its position, so that it would occur again.
@@ -69,64 +76,112 @@ pub(super) fn is_decoding_error(error: &Error) -> bool {
     }
 }
 
+fn create_logical_event(prefix: &[u8], content: Bytes) -> Option<Event> {
+    match std::str::from_utf8(prefix).ok()? {
+        barrier::MESSAGE_PREFIX => Some(Event::Barrier(content)),
+        INVALIDATION_PREFIX => Some(Event::Invalidation(content)),
+        _ => None,
+    }
+}
+
 impl Replication {
     pub async fn start(&mut self) -> Result<(), Error> {
-        self.client.start().await?;
-        run_with_timeout("starting replication", CONTROL_TIMEOUT, self.client.wait_started()).await
+        let command = format!(
+            "START_REPLICATION SLOT {} LOGICAL {} (proto_version '2', publication_names '{PUBLICATION}', \
+             messages 'true', binary '{}', streaming '{}')",
+            self.slot_name,
+            Lsn(self.next_lsn),
+            self.mode != Mode::Text,
+            self.mode == Mode::Blocks,
+        );
+        let start = self.connection.start_replication(&command);
+        run_with_timeout("starting replication", CONTROL_TIMEOUT, start).await
     }
 
     /// The connection is unusable after an error, or after this future is cancelled.
     pub async fn read_event(&mut self, upstream: &Upstream) -> Result<Event, Error> {
         loop {
-            if let Some(event) = self.substitutes.pop_front() {
+            // One read of the socket, or one commit, can have thousands of events.
+            tokio::task::coop::consume_budget().await;
+            if let Some(event) = self.queued_events.pop_front() {
+                upstream.context.activity.record_event();
                 return Ok(event);
             }
-            match (self.receive_event().await, self.commit) {
-                (Ok(Event::Data(data)), _) if self.is_text => {
-                    return Ok(Event::Data(replace_row_with_truncation(data)));
+            let has_ended = match self.mode {
+                Mode::Blocks => false,
+                Mode::Whole { deadline } => deadline < Instant::now(),
+                Mode::Text => true,
+            };
+            match (self.receive_event(upstream).await, self.commit) {
+                (Ok(None), _) => {}
+                (Ok(Some(Event::Data(data))), _) if self.mode == Mode::Text => {
+                    return Ok(Event::Data(
+                        get_changed_relation(&data).map_or(data, create_truncation),
+                    ));
                 }
-                (Ok(event @ Event::Commit { commit, .. }), _) if self.is_text => {
+                (Ok(Some(event @ Event::Commit { .. })), _) if has_ended => {
                     let error =
                         Error::Interrupted("the replication slot is no longer valid".into());
-                    Box::pin(self.reconnect(upstream, commit, false, error)).await?;
+                    Box::pin(self.reconnect(upstream, Mode::Blocks, error)).await?;
                     return Ok(event);
                 }
+                (Ok(Some(event)), _) => return Ok(event),
                 (Err(error), Some(commit)) if is_decoding_error(&error) => {
                     Box::pin(self.recover_transaction(upstream, commit, error)).await?;
                 }
-                (result, _) => return result,
+                (Err(error), None) if self.block_xid.is_some() && is_decoding_error(&error) => {
+                    tracing::warn!(%error, self.block_xid, "cannot receive an open transaction");
+                    let mode = Mode::Whole { deadline: Instant::now() + WHOLE_MODE_TIMEOUT };
+                    Box::pin(self.reconnect(upstream, mode, error)).await?;
+                }
+                (Err(error), _) => return Err(error),
             }
         }
     }
 
-    async fn receive_event(&mut self) -> Result<Event, Error> {
-        let create_end_error = || Error::Interrupted("the replication stream has ended".into());
-        loop {
-            match self.client.recv().await?.ok_or_else(create_end_error)? {
-                ReplicationEvent::Begin { final_lsn, xid, commit_time_micros } => {
-                    self.commit = Some(Commit {
-                        lsn: final_lsn.0,
-                        xid,
-                        time_microseconds: commit_time_micros,
-                    });
-                }
-                ReplicationEvent::XLogData { data, .. } => return Ok(Event::Data(data)),
-                ReplicationEvent::Message { transactional: true, prefix, content, .. } => {
-                    match prefix.as_str() {
-                        barrier::MESSAGE_PREFIX => return Ok(Event::Barrier(content)),
-                        INVALIDATION_PREFIX => return Ok(Event::Invalidation(content)),
-                        _ => {}
-                    }
-                }
-                ReplicationEvent::Commit { end_lsn, .. } => {
-                    let create_error =
-                        || Error::Interrupted("a commit has no begin message".into());
-                    let commit = self.commit.take().ok_or_else(create_error)?;
-                    return Ok(Event::Commit { commit, end_lsn: end_lsn.0 });
-                }
-                _ => {}
+    /// Reads one message, which may have no event or add to `queued_events`.
+    async fn receive_event(&mut self, upstream: &Upstream) -> Result<Option<Event>, Error> {
+        let create_error = || Error::Interrupted("malformed or misplaced pgoutput message".into());
+        let read = self.connection.read_data();
+        let data = upstream.context.source_waits.measure_wait(read).await?;
+        upstream.context.activity.record_event();
+        let envelope = parse_envelope(data, self.block_xid.is_some()).ok_or_else(create_error)?;
+        match (envelope, self.block_xid) {
+            (Envelope::Begin(commit), None) => self.commit = Some(commit),
+            (Envelope::Data { message, .. }, None) => {
+                self.open_transactions.inspect_committed_message(&message);
+                return Ok(Some(Event::Data(message)));
             }
+            (Envelope::Logical { prefix, content }, None) => {
+                return Ok(create_logical_event(&prefix, content));
+            }
+            (Envelope::Commit { end_lsn }, None) => {
+                let commit = self.commit.take().ok_or_else(create_error)?;
+                self.next_lsn = commit.lsn + 1;
+                return Ok(Some(Event::Commit { commit, end_lsn }));
+            }
+            (Envelope::BlockStart(xid), None) => self.block_xid = Some(xid),
+            (Envelope::Data { xid: Some(subtransaction_xid), message }, Some(xid)) => {
+                self.open_transactions.add_message(xid, subtransaction_xid, message)?;
+            }
+            (Envelope::Logical { prefix, content }, Some(xid)) => {
+                let event = create_logical_event(&prefix, content);
+                self.open_transactions.add_logical_message(xid, event);
+            }
+            (Envelope::BlockEnd, Some(_)) => {
+                self.block_xid = None;
+                self.open_transactions.finish_block();
+            }
+            (Envelope::BlockCommit { commit, end_lsn }, None) => {
+                let client = upstream.control.get_client();
+                let events = self.open_transactions.commit_transaction(commit, end_lsn, client);
+                (self.queued_events, self.next_lsn) = (Box::pin(events).await?, commit.lsn + 1);
+            }
+            (Envelope::BlockAbort(xid), None) => self.open_transactions.abort_transaction(xid),
+            (Envelope::Other, _) => {}
+            _ => return Err(create_error()),
         }
+        Ok(None)
     }
 
     /// Reads the transaction again in text format. If that cannot help, skips it and invalidates
@@ -137,43 +192,45 @@ impl Replication {
         commit: Commit,
         error: Error,
     ) -> Result<(), Error> {
-        let is_text = !self.is_text && matches!(error, Error::Replication(PgWireError::Server(_)));
+        let is_text =
+            self.mode != Mode::Text && matches!(error, Error::Replication(PgWireError::Server(_)));
         tracing::warn!(
             %error,
             commit.xid,
             tables = if is_text { "those that it changes" } else { "all" },
             "cannot receive the rows of a transaction, so the views of tables are fetched again"
         );
-        self.reconnect(upstream, commit, is_text, error).await?;
+        self.next_lsn = commit.lsn + u64::from(!is_text);
+        self.reconnect(upstream, if is_text { Mode::Text } else { Mode::Blocks }, error).await?;
         if !is_text {
             let query = upstream.control.get_client().query(INVALIDATIONS_SQL, &[&PUBLICATION]);
             for row in run_with_timeout("listing the tables", CONTROL_TIMEOUT, query).await? {
-                self.substitutes.push_back(Event::Invalidation(row.get::<_, Vec<u8>>(0).into()));
+                self.queued_events.push_back(Event::Invalidation(row.get::<_, Vec<u8>>(0).into()));
             }
             // No other commit's record ends before this one's does.
-            self.substitutes.push_back(Event::Commit { commit, end_lsn: commit.lsn + 1 });
+            self.queued_events.push_back(Event::Commit { commit, end_lsn: commit.lsn + 1 });
         }
         Ok(())
     }
 
-    /// Continues with `commit` in text format, or after it in binary format. Fails with `error` if the
-    /// slot has ended with its connection.
+    /// Continues at `next_lsn`, and the server sends the open transactions again. Fails with `error`
+    /// if the slot has ended with its connection.
     async fn reconnect(
         &mut self,
         upstream: &Upstream,
-        commit: Commit,
-        is_text: bool,
+        mode: Mode,
         error: Error,
     ) -> Result<(), Error> {
-        self.client.abort();
+        self.connection.close();
         let slot = Slot { name: self.slot_name.clone(), is_own: true };
-        let check = slot::can_resume(upstream.control.get_client(), &slot, commit.lsn);
+        let check = slot::can_resume(upstream.control.get_client(), &slot, self.next_lsn);
         if !run_with_timeout("releasing the slot", CONTROL_TIMEOUT, check).await? {
             return Err(error);
         }
-        let start_lsn = commit.lsn + u64::from(!is_text);
-        self.client = upstream.connect_client(&self.slot_name, start_lsn, is_text).await?;
-        (self.commit, self.is_text) = (None, is_text);
+        self.connection = upstream.open_replication().await?;
+        (self.mode, self.commit, self.block_xid) = (mode, None, None);
+        self.open_transactions =
+            OpenTransactions::new(upstream.context.options.transaction_bytes_max);
         self.start().await
     }
 }
@@ -185,67 +242,37 @@ impl Upstream {
         start_lsn: u64,
     ) -> Result<Replication, Error> {
         Ok(Replication {
-            client: self.connect_client(slot_name, start_lsn, false).await?,
+            connection: self.open_replication().await?,
             slot_maintenance: JoinSet::new(),
+            next_lsn: start_lsn,
             slot_name: slot_name.to_owned(),
+            mode: Mode::Blocks,
             commit: None,
-            is_text: false,
-            substitutes: VecDeque::new(),
+            block_xid: None,
+            open_transactions: OpenTransactions::new(self.context.options.transaction_bytes_max),
+            queued_events: VecDeque::new(),
         })
     }
 
     /// No error of it is a decoding error, because it has not used the slot.
-    async fn connect_client(
-        &self,
-        slot_name: &str,
-        start_lsn: u64,
-        is_text: bool,
-    ) -> Result<ReplicationClient, Error> {
-        let config = (self.context.connector)
-            .create_replication_config(
-                &self.primary.endpoint,
-                slot_name,
-                PUBLICATION,
-                REPLICATION_SETTINGS,
-            )
-            .with_start_lsn(Lsn(start_lsn))
-            .with_ack_lsn(Lsn(0))
-            .with_status_interval(STATUS_INTERVAL)
-            .with_wakeup_interval(STATUS_INTERVAL)
-            .with_buffer_size(MESSAGE_COUNT_MAX)
-            .with_max_message_size(MESSAGE_SIZE_MAX)
-            .with_binary(!is_text);
-        // The library does not normalize a password. SCRAM needs that, and no other method allows it.
-        let password = stringprep::saslprep(&config.password).ok();
-        if let Some(password) = password.filter(|own| *own != config.password) {
-            let mut normalized = config.clone();
-            normalized.password = password.into_owned();
-            if let Ok(client) = self.open_client(normalized).await {
-                return Ok(client);
-            }
-        }
-        (self.open_client(config).await)
-            .map_err(|error| Error::Interrupted(format!("cannot connect for replication: {error}")))
-    }
-
-    async fn open_client(&self, config: ReplicationConfig) -> Result<ReplicationClient, Error> {
+    async fn open_replication(&self) -> Result<ReplicationConnection, Error> {
         let Primary { endpoint, epoch, .. } = &self.primary;
-        let config = self.context.connector.prepare_replication(endpoint, config).await?;
-        let mut client = ReplicationClient::connect_gated(config).await?;
-        let check = async {
-            client.simple_query(DISABLE_TRANSACTION_TIMEOUT_SQL).await?;
-            let sql = format!("SELECT WHERE muster.get_epoch() = {epoch}");
-            match client.simple_query(&sql).await?.is_empty() {
-                true => Err(Error::Interrupted(format!("{endpoint} has restarted"))),
-                false => Ok(()),
+        let block_kb = self.context.options.block_bytes >> 10;
+        let settings = format!("{REPLICATION_SETTINGS} -c logical_decoding_work_mem={block_kb}kB");
+        let open = async {
+            let mut connection =
+                self.context.connector.open_replication(endpoint, &settings).await?;
+            let check = async {
+                connection.run_query(DISABLE_TRANSACTION_TIMEOUT_SQL).await?;
+                connection.run_query(&format!("SELECT WHERE muster.get_epoch() = {epoch}")).await
+            };
+            match run_with_timeout("reading the epoch", CONTROL_TIMEOUT, check).await? {
+                0 => Err(Error::Interrupted(format!("{endpoint} has restarted"))),
+                _ => Ok(connection),
             }
         };
-        match run_with_timeout("connecting for replication", CONTROL_TIMEOUT, check).await {
-            Ok(()) => Ok(client),
-            Err(error) => {
-                client.abort();
-                Err(error)
-            }
-        }
+        open.await.map_err(|error: Error| {
+            Error::Interrupted(format!("cannot connect for replication: {error}"))
+        })
     }
 }

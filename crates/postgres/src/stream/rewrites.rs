@@ -101,12 +101,8 @@ impl RewriteMonitor {
 
     /// Makes `transaction` invalidate each altered table, in place of that table's rows.
     pub fn add_invalidations(&self, transaction: &mut DecodedTransaction) {
-        let DecodedTransaction { changes, purged_tables, .. } = transaction;
+        let changes = &mut transaction.changes;
         for name in &self.altered_tables {
-            let is_deletion = |own: &Change| {
-                matches!(own, Change::Row { new: None, .. }) && own.get_table() == name
-            };
-            purged_tables.extend(changes.iter().any(is_deletion).then(|| name.clone()));
             changes.retain(|own| own.get_table() != name);
             changes.insert(0, Change::Invalidate(name.clone()));
         }

@@ -191,9 +191,15 @@ impl Follower {
         if source.is_none() {
             tracing::info!("creating a replication slot, which waits for open transactions");
         }
-        let lsn =
-            slot::create_slot(client, &mut replication.client, &name, upstream.slot_kind, source)
-                .await?;
+        let lsn = slot::create_slot(
+            client,
+            &mut replication.connection,
+            &name,
+            upstream.slot_kind,
+            source,
+        )
+        .await?;
+        replication.next_lsn = lsn;
         self.collation_versions = versions;
         self.output.reset(Position { epoch, lsn });
         let previous = self.context.set_slot(Slot { name: name.clone(), is_own: true });

@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use pgwire_replication::ReplicationClient;
 use tokio::time::Instant;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::PgLsn;
 
 use super::context::{Context, Slot};
-use crate::connection::Endpoint;
+use crate::connection::{Endpoint, ReplicationConnection};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
 use crate::settings::SlotKind;
@@ -150,7 +149,7 @@ pub(super) async fn prepare_creation(client: &Client) -> Result<Option<String>, 
 /// waits until the transactions that are open have ended.
 pub(super) async fn create_slot(
     client: &Client,
-    replication: &mut ReplicationClient,
+    replication: &mut ReplicationConnection,
     name: &str,
     kind: SlotKind,
     source: Option<String>,
@@ -162,7 +161,7 @@ pub(super) async fn create_slot(
         let sql = format!(
             "SELECT pg_create_logical_replication_slot('{initial_name}', 'pgoutput', true)"
         );
-        replication.simple_query(&sql).await?;
+        replication.run_query(&sql).await?;
         wait_for_open_transactions(client).await?;
     }
     let sql = format!(
@@ -170,12 +169,12 @@ pub(super) async fn create_slot(
         source.as_ref().unwrap_or(&initial_name),
         kind == SlotKind::Temporary
     );
-    replication.simple_query(&sql).await?;
+    replication.run_query(&sql).await?;
     if source.is_none() {
-        replication.simple_query(&format!("DROP_REPLICATION_SLOT {initial_name}")).await?;
+        replication.run_query(&format!("DROP_REPLICATION_SLOT {initial_name}")).await?;
     }
     if kind == SlotKind::Failover {
-        replication.simple_query(&format!("ALTER_REPLICATION_SLOT {name} (FAILOVER true)")).await?;
+        replication.run_query(&format!("ALTER_REPLICATION_SLOT {name} (FAILOVER true)")).await?;
     }
     let sql = format!("SELECT confirmed_flush_lsn FROM {SLOTS_SQL} WHERE name = $1");
     Ok(client.query_one(&sql, &[&name]).await?.try_get::<_, PgLsn>(0)?.into())

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use pgwire_replication::Lsn;
-
 use super::barrier::Barrier;
 use super::context::{Slot, Upstream};
 use super::decoder::Decoder;
@@ -35,7 +33,7 @@ impl Upstream {
         let mut replication = self.connect_replication(&name, commit.lsn).await?;
         if !slot.is_own {
             let source = Some(slot.name);
-            slot::create_slot(client, &mut replication.client, &name, self.slot_kind, source)
+            slot::create_slot(client, &mut replication.connection, &name, self.slot_kind, source)
                 .await?;
         }
         self.start_source(replication, name).await.map(Some)
@@ -83,21 +81,23 @@ impl Source {
         let (commit, end_lsn) = loop {
             let event = match &mut self.transport {
                 Transport::Relay(subscription) => {
-                    context.source_waits.measure_wait(subscription.read_event()).await?
+                    let read = subscription.read_event();
+                    let event = context.source_waits.measure_wait(read).await?;
+                    context.activity.record_event();
+                    event
                 }
                 Transport::Slot(replication, publisher) => {
-                    let event = context
-                        .source_waits
-                        .measure_wait(replication.read_event(&self.upstream))
-                        .await?;
+                    let event = replication.read_event(&self.upstream).await?;
                     publisher.iter_mut().for_each(|publisher| publisher.publish_event(&event));
                     event
                 }
             };
-            context.activity.record_event();
             match event {
                 Event::Data(data) => {
                     self.decoder.handle_message(&data, control.get_client()).await?
+                }
+                Event::Summary(content) => {
+                    self.decoder.handle_summary(&content, control.get_client()).await?
                 }
                 Event::Barrier(content) => {
                     barrier =
@@ -108,9 +108,8 @@ impl Source {
             }
         };
         self.last_commit = Some(commit);
-        let purged_tables = self.decoder.list_purged_tables();
         let (changes, size_bytes) = self.decoder.finish_transaction();
-        Ok(DecodedTransaction { commit, end_lsn, changes, purged_tables, size_bytes, barrier })
+        Ok(DecodedTransaction { commit, end_lsn, changes, size_bytes, barrier })
     }
 
     /// Lets the slot advance to what this node, and each node that it relays to, no longer needs.
@@ -127,7 +126,7 @@ impl Source {
             Transport::Relay(subscription) => subscription.acknowledge_wal(lsn).await,
             Transport::Slot(replication, _) => {
                 let held_lsn = context.relay.as_ref().and_then(|relay| relay.get_held_lsn());
-                replication.client.update_applied_lsn(Lsn(lsn.min(held_lsn.unwrap_or(lsn))));
+                replication.connection.acknowledge_wal(lsn.min(held_lsn.unwrap_or(lsn)));
             }
         }
     }

@@ -7,6 +7,7 @@ mod ddl;
 mod failover;
 mod fetch;
 mod hosting;
+mod open_transactions;
 mod proxy;
 mod push;
 mod push_bindings;

@@ -201,7 +201,7 @@ pub fn create_fetch(catalog: &Catalog, name: &str, slices: Vec<SliceRequest>) ->
     }
 }
 
-/// `items +1` is an insert, `items -1` a delete, `items 1>2` an update and `items !` an
+/// `items +1` is an insert, `items -1` a delete, `items 1>2` an update, `items *` a bulk change and `items !` an
 /// invalidation, by the value of the first column. Muster's own tables have only their name, and the
 /// changes of `write_streams` come first, as one.
 pub fn summarize(transaction: &Transaction) -> String {
@@ -211,6 +211,7 @@ pub fn summarize(transaction: &Transaction) -> String {
     };
     let summaries = transaction.changes.iter().map(|change| match change {
         Change::Invalidate(table) => format!("{} !", table.name),
+        Change::Bulk(bulk) => format!("{} *", bulk.relation.name.name),
         Change::Row { relation, old, new } => match (&relation.name.name, old, new) {
             (name, ..) if &*relation.name.schema == "muster" => name.to_string(),
             (name, Some(old), Some(new)) => format!("{name} {}>{}", get_id(old), get_id(new)),

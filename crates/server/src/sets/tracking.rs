@@ -58,14 +58,7 @@ fn create_invalidation(transaction: &Transaction) -> Arc<Transaction> {
     let Transaction { xid, position, .. } = *transaction;
     let tables = BTreeSet::from_iter(transaction.changes.iter().map(Change::get_table));
     let changes = tables.into_iter().cloned().map(Change::Invalidate).collect();
-    Arc::new(Transaction {
-        xid,
-        position,
-        purged_tables: Vec::new(),
-        changes,
-        barrier: None,
-        size_bytes: 0,
-    })
+    Arc::new(Transaction { xid, position, changes, barrier: None, size_bytes: 0 })
 }
 
 struct StopGuard(Arc<Sets>);

@@ -10,7 +10,7 @@ use muster_plan::{
 };
 use muster_protocol::Digest;
 use muster_stream::{
-    Change, Relation, SetId, SetQuery, SetRecordWriter, Transaction, encode_set_entry,
+    BulkChange, Change, Relation, SetId, SetQuery, SetRecordWriter, Transaction, encode_set_entry,
 };
 
 /// The changes of one transaction by set, each from `Digest::new(false)`. `None` means that the
@@ -114,7 +114,11 @@ impl Route {
 
     /// `None` if the change invalidates every set of the route.
     fn add_change(&mut self, change: &Change, collected: &mut Collection) -> Option<()> {
-        let Change::Row { relation, old, new } = change else { return None };
+        let (relation, old, new) = match change {
+            Change::Row { relation, old, new } => (relation, old, new),
+            Change::Bulk(bulk) => return self.add_bulk_change(bulk, collected),
+            Change::Invalidate(_) => return None,
+        };
         if !self.mapping.as_ref().is_some_and(|(known, _)| Arc::ptr_eq(known, relation)) {
             let mapping = relation.map_columns(&self.plan.sources[0].table).ok()?;
             self.mapping = Some((relation.clone(), mapping));
@@ -134,6 +138,18 @@ impl Route {
             {
                 collected.lost_keys.insert(key);
             }
+        }
+        Some(())
+    }
+
+    /// Gives up the sets that `bulk` may have changed. `None` if that is every set of the route.
+    fn add_bulk_change(&self, bulk: &BulkChange, collected: &mut Collection) -> Option<()> {
+        let mapping = bulk.relation.map_columns(&self.plan.sources[0].table).ok()?;
+        if bulk.summary.may_change(mapping.iter().copied()) {
+            let columns = Vec::from_iter(self.equalities.iter().map(|(own, _)| mapping[*own]));
+            let keys = self.sets.iter().filter(|(key, _)| bulk.summary.may_have_key(&columns, key));
+            let sets = keys.flat_map(|(_, sets)| sets);
+            collected.changes.extend(sets.map(|set| (set.id.clone(), None)));
         }
         Some(())
     }

@@ -56,14 +56,8 @@ impl Script {
     fn commit(&mut self, change: Change) {
         self.position.lsn += 1;
         let (xid, position) = (self.position.lsn as u32, self.position);
-        let transaction = Transaction {
-            xid,
-            position,
-            purged_tables: Vec::new(),
-            changes: vec![change],
-            barrier: None,
-            size_bytes: 100,
-        };
+        let transaction =
+            Transaction { xid, position, changes: vec![change], barrier: None, size_bytes: 100 };
         self.tracker.handle_stream_event(StreamEvent::Transaction(transaction.into()));
         self.advance();
     }
@@ -228,14 +222,7 @@ fn after_a_restart_a_load_waits_for_the_unfinished_transaction_and_uses_no_earli
     script.position.lsn += 1;
     let changes = vec![Change::Invalidate(script.table.plan.sources[0].table.name.clone())];
     let (xid, position) = (script.position.lsn as u32, script.position);
-    let transaction = Transaction {
-        xid,
-        position,
-        purged_tables: Vec::new(),
-        changes,
-        barrier: None,
-        size_bytes: 100,
-    };
+    let transaction = Transaction { xid, position, changes, barrier: None, size_bytes: 100 };
     script.tracker.restart(Some(StreamEvent::Transaction(transaction.into())));
 
     script.tracker.handle_command(SetCommand::Load(script.table.get_query()));

@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 use muster_plan::{QualifiedName, QueryPlan, TableRead, Value, encode_equality_key};
-use muster_stream::{Change, Relation};
+use muster_stream::{BulkChange, Change, Relation, RowSummary};
 
 use crate::ids::ViewId;
 
@@ -17,8 +17,10 @@ struct Watcher {
 }
 
 /// The rows that a change touches, among those of one read.
-enum Touched {
+enum Touched<'a> {
     Keys(Vec<Vec<u8>>),
+    /// Those that the summary may have, in these columns.
+    Summarized(&'a RowSummary, Vec<usize>),
     All,
 }
 
@@ -65,6 +67,11 @@ impl Watchers {
                 Touched::Keys(keys) => {
                     ids.extend(keys.iter().filter_map(|key| watcher.views.remove(key)).flatten())
                 }
+                Touched::Summarized(summary, columns) => {
+                    let found =
+                        watcher.views.extract_if(|key, _| summary.may_have_key(&columns, key));
+                    ids.extend(found.flat_map(|(_, views)| views))
+                }
                 Touched::All => ids.extend(watcher.views.drain().flat_map(|(_, views)| views)),
             }
         }
@@ -81,6 +88,9 @@ pub(super) fn is_affected(plan: &QueryPlan, parameters: &[Value], change: &Chang
     iter_reads(plan).filter(|read| read.table == *change.get_table()).any(|read| {
         match find_touched_rows(read, change) {
             Touched::Keys(keys) => keys.contains(&create_view_key(read, parameters)),
+            Touched::Summarized(summary, columns) => {
+                summary.may_have_key(&columns, &create_view_key(read, parameters))
+            }
             Touched::All => true,
         }
     })
@@ -96,8 +106,24 @@ fn create_view_key(read: &TableRead, parameters: &[Value]) -> Vec<u8> {
     encode_key(read.equalities.iter().map(|&(_, parameter)| &parameters[parameter]))
 }
 
-fn find_touched_rows(read: &TableRead, change: &Change) -> Touched {
-    let Change::Row { relation, old, new } = change else { return Touched::All };
+/// `None` if the relation lacks a column of `read`.
+fn find_summarized_rows<'a>(read: &TableRead, bulk: &'a BulkChange) -> Option<Touched<'a>> {
+    if let Some(names) = &read.columns {
+        let columns = names.iter().map(|name| find_column(&bulk.relation, name));
+        if !bulk.summary.may_change(columns.collect::<Option<Vec<_>>>()?.into_iter()) {
+            return Some(Touched::Keys(Vec::new()));
+        }
+    }
+    let columns = read.equalities.iter().map(|(name, _)| find_column(&bulk.relation, name));
+    Some(Touched::Summarized(&bulk.summary, columns.collect::<Option<_>>()?))
+}
+
+fn find_touched_rows<'a>(read: &TableRead, change: &'a Change) -> Touched<'a> {
+    let (relation, old, new) = match change {
+        Change::Row { relation, old, new } => (relation, old, new),
+        Change::Bulk(bulk) => return find_summarized_rows(read, bulk).unwrap_or(Touched::All),
+        Change::Invalidate(_) => return Touched::All,
+    };
     if let (Some(names), Some(old), Some(new)) = (&read.columns, old, new)
         && names.iter().all(|name| {
             find_column(relation, name)

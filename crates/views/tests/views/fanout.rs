@@ -21,14 +21,8 @@ fn create_fanout(queue_bytes_max: usize) -> Fanout {
 fn push_transaction(fanout: &mut Fanout, xid: u32) -> Vec<usize> {
     let changes = vec![Change::Invalidate(QualifiedName::new("public", "jobs"))];
     let position = Position { epoch: EPOCH, lsn: xid.into() };
-    let transaction = Transaction {
-        xid,
-        position,
-        purged_tables: Vec::new(),
-        size_bytes: changes.len() * 1024,
-        changes,
-        barrier: None,
-    };
+    let transaction =
+        Transaction { xid, position, size_bytes: changes.len() * 1024, changes, barrier: None };
     fanout.push_event(&StreamEvent::Transaction(Arc::new(transaction)))
 }
 

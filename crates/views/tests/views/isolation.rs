@@ -39,6 +39,25 @@ fn slow_view_leaves_its_batch_and_completes_in_the_slow_lane() {
 }
 
 #[test]
+fn bulk_change_fetches_only_the_views_of_its_keys_and_columns_again() {
+    let mut script = Script::new(EngineOptions::default());
+    script.sites.insert(1, 2);
+    (0..10).for_each(|session| script.connect(session, session as i64));
+    script.run_for(SECOND);
+    script.fetched_regions.clear();
+    script.take_checkpoints();
+
+    script.update_in_bulk(1, None);
+    script.run_for(SECOND);
+    assert_eq!(script.fetched_regions, [0; 0]);
+    script.update_in_bulk(1, Some(5));
+    script.run_for(SECOND);
+    script.fetched_regions.sort_unstable();
+    assert_eq!(script.fetched_regions, [2, 5]);
+    assert_eq!(take_updated_sessions(&mut script), [2, 5]);
+}
+
+#[test]
 fn slow_retry_leaves_a_slot_to_other_retries_in_a_small_pool() {
     let mut script = Script::new(EngineOptions { fetch_count_max: 2, ..Default::default() });
     (script.failing_region, script.fetch_error) = (Some(5), FetchError::Preempted);

@@ -97,6 +97,24 @@ impl Script {
         self.commit(changes, None);
     }
 
+    /// Moves a site in a transaction that reports only a summary. Without `region`, it changes a
+    /// column that the plan does not read.
+    pub fn update_in_bulk(&mut self, id: i64, region: Option<i64>) {
+        let mut relation = Relation::clone(&self.relation);
+        relation.columns.push(("unread".into(), None));
+        let mut summary = RowSummary::new(relation.columns.iter().map(|(_, own)| own.as_ref()));
+        let new_region = region.unwrap_or(self.sites[&id]);
+        let old_region = self.sites.insert(id, new_region).unwrap();
+        let rows = [old_region, new_region].map(|region| self.create_row(id, region));
+        for (column, (old, new)) in summary.columns.iter_mut().zip(rows[0].iter().zip(&rows[1])) {
+            column.is_updated = old != new;
+            [old, new].into_iter().for_each(|value| column.add_value(value, &mut Vec::new()));
+        }
+        summary.columns.last_mut().unwrap().is_updated = true;
+        let bulk = BulkChange { relation: relation.into(), summary };
+        self.commit(vec![Change::Bulk(bulk.into())], None);
+    }
+
     pub fn get_snapshot(&self) -> Snapshot {
         Snapshot { xmax: self.next_xid, in_progress: Vec::new() }
     }
@@ -145,14 +163,8 @@ impl Script {
     fn commit(&mut self, changes: Vec<Change>, barrier: Option<u64>) {
         let (xid, position) = (self.next_xid, Position { epoch: EPOCH, lsn: self.next_xid.into() });
         self.next_xid += 1;
-        let transaction = Transaction {
-            xid,
-            position,
-            purged_tables: Vec::new(),
-            size_bytes: changes.len() * 1024,
-            changes,
-            barrier,
-        };
+        let transaction =
+            Transaction { xid, position, size_bytes: changes.len() * 1024, changes, barrier };
         self.engine.handle_stream_event(StreamEvent::Transaction(Arc::new(transaction)));
     }
 

@@ -44,6 +44,15 @@ fn promises_hold_in_rare_histories() {
 }
 
 #[test]
+fn promises_hold_when_commits_arrive_as_summaries() {
+    for seed in 0..HISTORY_COUNT / 4 {
+        let options = Options { has_bulk_changes: true, ..Options::default() };
+        let violations = run_history(seed, options).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+}
+
+#[test]
 fn seed_determines_every_frame() {
     for seed in 0..60 {
         let [first, second] = [(); 2].map(|()| run_history(seed, Options::default()).fingerprint);

@@ -142,11 +142,23 @@ pub fn update_abandoned_searches(fixture: &Fixture) {
     });
 }
 
-pub fn purge_rows(fixture: &Fixture) {
+fn run_bulk_statement(fixture: &Fixture, sql: &str) {
     insert_items(fixture, 1_000_000, 50, "'Item ' || n");
     let mut device = fixture.connect_device("counter");
     subscribe(fixture, &mut device, "item_count", [Value::Int(100)]);
-    fixture.serve_bystanders(0, || _ = fixture.cluster.run_sql("DELETE FROM items"));
+    fixture.serve_bystanders(0, || _ = fixture.cluster.run_sql(sql));
+}
+
+pub fn update_rows(fixture: &Fixture) {
+    run_bulk_statement(fixture, "UPDATE items SET body = body || '!'");
+}
+
+pub fn insert_rows(fixture: &Fixture) {
+    run_bulk_statement(fixture, "INSERT INTO items SELECT -id, owner_id, body FROM items");
+}
+
+pub fn purge_rows(fixture: &Fixture) {
+    run_bulk_statement(fixture, "DELETE FROM items");
 }
 
 pub fn insert_unpublished_rows(fixture: &Fixture) {

@@ -1,7 +1,7 @@
 //! Relays one node's replication slot to the others, so that the primary decodes its WAL once.
 //!
 //! Every node starts on a slot of its own, offers it in `muster.relays`, and changes to the oldest
-//! offer. A relay carries the server's events unchanged, and each node keeps its own barriers and
+//! offer. A relay carries the server's committed transactions, and each node keeps its own barriers and
 //! its own gate, so no guarantee depends on which node relays or on how many do.
 
 mod publisher;

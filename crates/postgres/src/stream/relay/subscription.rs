@@ -69,8 +69,10 @@ pub(super) async fn subscribe_to_oldest(
     // The rows of this transaction may be incomplete, but its commit is the server's.
     while !matches!(subscription.first_events.back(), Some(Event::Commit { .. })) {
         let event = subscription.receive_event().await?;
-        if !matches!(&event, Event::Data(data) if get_described_relation(data).is_none()) {
-            subscription.first_events.push_back(event);
+        match &event {
+            Event::Data(data) if get_described_relation(data).is_none() => {}
+            Event::Summary(_) => {}
+            _ => subscription.first_events.push_back(event),
         }
     }
     Ok(Some(subscription))

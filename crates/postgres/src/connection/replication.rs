@@ -1,0 +1,199 @@
+//! A connection in PostgreSQL's replication protocol.
+//!
+//! `tokio-postgres` lacks that protocol, and the client of `pgwire-replication` cannot ask for open
+//! transactions. This joins the framing of the second with the authentication of the first.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use bytes::{BufMut, Bytes};
+use pgwire_replication::protocol::framing::{
+    MessageReader, write_copy_data, write_password_message, write_query, write_startup_message,
+};
+use pgwire_replication::protocol::messages::auth;
+use pgwire_replication::protocol::replication::{
+    ReplicationCopyData, encode_standby_status_update, parse_copy_data, unix_to_pg_timestamp,
+};
+use pgwire_replication::protocol::{BackendMessage, parse_auth_request, parse_error_response};
+use pgwire_replication::{Lsn, PgWireError};
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{APPLICATION_NAME, Configuration, Connector, Endpoint};
+use crate::error::{Error, run_with_timeout};
+
+const PROTOCOL_VERSION: i32 = 3 << 16;
+/// It is far below `wal_sender_timeout`, so the server's requests for a status need no other reply.
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// A message has the old and the new version of a row, and a large set's row may have 64 MB.
+const MESSAGE_SIZE_MAX: usize = 130 << 20;
+
+/// Its socket closes when it is dropped.
+pub(crate) struct ReplicationConnection {
+    reader: BufReader<Box<dyn AsyncRead + Unpin + Send>>,
+    messages: MessageReader,
+    /// `status_task` takes it when replication starts.
+    writer: Box<dyn AsyncWrite + Unpin + Send>,
+    acknowledged_lsn: Arc<AtomicU64>,
+    status_task: Option<AbortOnDropHandle<Result<(), PgWireError>>>,
+}
+
+impl Connector {
+    /// `settings` are startup options, which override those of the URL.
+    pub async fn open_replication(
+        &self,
+        endpoint: &Endpoint,
+        settings: &str,
+    ) -> Result<ReplicationConnection, Error> {
+        let Configuration { user, database, options, connect_timeout, .. } = &self.configuration;
+        run_with_timeout("connecting for replication", *connect_timeout, async {
+            let (reader, writer) = tokio::io::split(self.open_socket(endpoint).await?.0);
+            let mut connection = ReplicationConnection::new(Box::new(reader), Box::new(writer));
+            let parameters = [
+                ("user", user.as_str()),
+                ("database", database),
+                ("replication", "database"),
+                ("client_encoding", "UTF8"),
+                // Not the URL's name, which could be listed in `synchronous_standby_names`.
+                ("application_name", &format!("{APPLICATION_NAME}_stream")),
+                ("options", &format!("{options} {settings}")),
+            ];
+            write_startup_message(&mut connection.writer, PROTOCOL_VERSION, &parameters).await?;
+            let password = self.configuration.get_password(endpoint).unwrap_or_default();
+            connection.authenticate(user, password.as_bytes()).await?;
+            connection.read_until(b'Z').await?;
+            Ok::<_, Error>(connection)
+        })
+        .await
+    }
+}
+
+impl ReplicationConnection {
+    fn new(
+        reader: Box<dyn AsyncRead + Unpin + Send>,
+        writer: Box<dyn AsyncWrite + Unpin + Send>,
+    ) -> Self {
+        Self {
+            reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
+            messages: MessageReader::new().with_max_message_size(MESSAGE_SIZE_MAX),
+            writer,
+            acknowledged_lsn: Arc::default(),
+            status_task: None,
+        }
+    }
+
+    /// Every later read fails.
+    pub fn close(&mut self) {
+        *self = Self::new(Box::new(tokio::io::empty()), Box::new(tokio::io::sink()));
+    }
+
+    /// Returns the number of rows. The connection is unusable after an error.
+    pub async fn run_query(&mut self, sql: &str) -> Result<usize, Error> {
+        write_query(&mut self.writer, sql).await?;
+        let mut row_count = 0;
+        loop {
+            match self.read_message().await?.tag {
+                b'D' => row_count += 1,
+                b'Z' => return Ok(row_count),
+                _ => {}
+            }
+        }
+    }
+
+    /// Runs a `START_REPLICATION` command.
+    pub async fn start_replication(&mut self, command: &str) -> Result<(), Error> {
+        write_query(&mut self.writer, command).await?;
+        self.read_until(b'W').await?;
+        let mut writer = std::mem::replace(&mut self.writer, Box::new(tokio::io::sink()));
+        let lsn = self.acknowledged_lsn.clone();
+        // A failure also shows in a read.
+        self.status_task = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            loop {
+                let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                let time = unix_to_pg_timestamp(unix_time.as_micros() as i64);
+                let lsn = Lsn(lsn.load(Ordering::Relaxed));
+                write_copy_data(&mut writer, &encode_standby_status_update(lsn, time, false))
+                    .await?;
+                tokio::time::sleep(STATUS_INTERVAL).await;
+            }
+        })));
+        Ok(())
+    }
+
+    /// Lets the slot advance to `lsn`, unless a higher one was given.
+    pub fn acknowledge_wal(&self, lsn: u64) {
+        self.acknowledged_lsn.fetch_max(lsn, Ordering::Relaxed);
+    }
+
+    /// The next message of the output plugin.
+    pub async fn read_data(&mut self) -> Result<Bytes, Error> {
+        loop {
+            let payload = self.read_until(b'd').await?;
+            if let ReplicationCopyData::XLogData { data, .. } = parse_copy_data(payload)? {
+                return Ok(data);
+            }
+        }
+    }
+
+    async fn read_message(&mut self) -> Result<BackendMessage, Error> {
+        let message = self.messages.read(&mut self.reader).await?;
+        match message.is_error() {
+            true => Err(PgWireError::Server(parse_error_response(&message.payload)).into()),
+            false => Ok(message),
+        }
+    }
+
+    /// The payload of the next message with `tag`.
+    async fn read_until(&mut self, tag: u8) -> Result<Bytes, Error> {
+        loop {
+            let message = self.read_message().await?;
+            if message.tag == tag {
+                return Ok(message.payload);
+            }
+        }
+    }
+
+    /// The data of the next authentication request, which must have `expected_code`.
+    async fn read_request(&mut self, expected_code: i32) -> Result<Vec<u8>, Error> {
+        match parse_auth_request(&self.read_until(b'R').await?)? {
+            (code, data) if code == expected_code => Ok(data.to_vec()),
+            (code, _) => Err(create_request_error(code)),
+        }
+    }
+
+    async fn authenticate(&mut self, user: &str, password: &[u8]) -> Result<(), Error> {
+        let request = self.read_until(b'R').await?;
+        match parse_auth_request(&request)? {
+            (auth::OK, _) => return Ok(()),
+            (auth::CLEARTEXT_PASSWORD, _) => self.send_secret(&[password, &[0]].concat()).await?,
+            (auth::MD5_PASSWORD, &[a, b, c, d]) => {
+                let hash = md5_hash(user.as_bytes(), password, [a, b, c, d]);
+                self.send_secret(&[hash.as_bytes(), &[0]].concat()).await?;
+            }
+            (auth::SASL, _) => {
+                let mut scram = ScramSha256::new(password, ChannelBinding::unsupported());
+                let mut response = [SCRAM_SHA_256.as_bytes(), &[0]].concat();
+                response.put_u32(scram.message().len() as u32);
+                response.put_slice(scram.message());
+                self.send_secret(&response).await?;
+                scram.update(&self.read_request(auth::SASL_CONTINUE).await?)?;
+                self.send_secret(scram.message()).await?;
+                scram.finish(&self.read_request(auth::SASL_FINAL).await?)?;
+            }
+            (code, _) => return Err(create_request_error(code)),
+        }
+        self.read_request(auth::OK).await.map(drop)
+    }
+
+    async fn send_secret(&mut self, payload: &[u8]) -> Result<(), Error> {
+        Ok(write_password_message(&mut self.writer, payload).await?)
+    }
+}
+
+fn create_request_error(code: i32) -> Error {
+    PgWireError::Auth(format!("unsupported or unexpected authentication request {code}")).into()
+}

@@ -1,0 +1,43 @@
+# Bulk transactions
+
+## Problem
+
+With pgoutput's protocol 1 the server sends nothing of a transaction before its commit, and nothing else until all of it is sent. A million rows
+stopped every list for 8 to 18 s. Above 64 to 256 MB the node also fetched every view of the table again.
+
+## Options
+
+The walsender's cost for a `DELETE` of 500,000 narrow rows, read by a script on PostgreSQL 15. Two runs each, at a load average of 70.
+
+| Slot | CPU s | Verdict |
+|---|---|---|
+| Protocol 1 | 3.0, 3.2 | Nearly all of it follows the commit |
+| **Blocks of 16 MB while the transaction is open** | 1.7, 1.8 | Chosen. Nothing is written to disk, and the work overlaps the writer's |
+| The same, and the client pauses 1 or 5 ms between reads | 1.8 to 3.1 | **Wrong guess:** that fewer wake-ups would save the sender's system time. Only 20 ms did (1.5, 1.6), which freshness cannot afford |
+| A second slot whose publication lacks the table | 0.6, 0.6 | Not built |
+
+A second slot still reads every WAL record, so it is only three times as fast, and it adds that third to the decoding of every storm. Someone must also declare
+the groups of tables, and a checkpoint has one position: a write's verdict, a join and a barrier would wait for the slower slot.
+
+## Design
+
+The node that reads the slot collects the blocks, and turns them into ordinary events at the commit. So the relay, the gate and the engines never see an open
+transaction, and a subscriber can join in the middle of one. `pgwire-replication` hard-codes protocol 1, so the node now has its own client on that crate's
+framing. That also removed a channel of two messages between two tasks, and a Unix socket that only served `sslmode=verify-ca`.
+
+Beyond the limit, a table's rows become a summary: the updated columns, and per column the 32-bit hashes of its values. A Bloom filter of 1 MB per column would
+match 3 to 5% of the keys after a million values, and a view has hundreds of slices. The columns are independent, so a summary can only match too much.
+
+## What PostgreSQL does not say
+
+- **It can omit the rollback of a subtransaction whose rows it has sent.** On 15.18, a subtransaction that was first spilled to disk, as after a reconnection, had 20,000 rows
+  sent and no `Stream Abort`. A client that follows the protocol would show them. The node ignores those messages, and asks `pg_xact_status` at the commit.
+- A logical message names only the top transaction. An invalidation therefore survives a rollback to a savepoint, which costs a fetch.
+- After a commit the server assumes that the client has that transaction's descriptions of tables. One of them can be outdated, if a rollback to a savepoint released the
+  table's lock. The node keeps the one that arrived last.
+- An error in a block does not name a commit to skip. The node then reconnects without blocks until that commit, or for ten minutes.
+
+## `relay_bulk_transactions.toml`
+
+It had given no result in 200 s. The product does not stall: a test build of the earlier code passed after 353 s at a load average near 100. The first sync of its 300 full devices
+took 107 s, the storm and the convergence 37 s, and the check 167 s.
