@@ -60,10 +60,11 @@ pub(super) async fn run_maintenance(
     context: Arc<Context>,
     mut session: DatabaseSession,
 ) -> Result<Infallible, Error> {
-    let mut round_count = 0;
+    let (mut round_count, mut was_inactive) = (0, false);
     loop {
         round_count += 1;
-        let round = run_round(&context, &mut session, round_count <= STANDBY_SNAPSHOT_ROUND_COUNT);
+        let is_new_session = round_count <= STANDBY_SNAPSHOT_ROUND_COUNT;
+        let round = run_round(&context, &mut session, is_new_session, &mut was_inactive);
         match run_with_timeout("stream maintenance", CONTROL_TIMEOUT, round).await {
             // A dump is being loaded. PostgreSQL 18 continues the stream without its publication.
             Err(error) if error.get_code() == Some(&SqlState::CANNOT_CONNECT_NOW) => {
@@ -81,10 +82,12 @@ pub(super) async fn run_maintenance(
     }
 }
 
+/// `was_inactive` is whether the previous round found the node's own slot inactive.
 async fn run_round(
     context: &Context,
     session: &mut DatabaseSession,
     is_new_session: bool,
+    was_inactive: &mut bool,
 ) -> Result<(), Error> {
     let snapshot = take_snapshot(session).await?;
     context.progress.lock().unwrap().handle_snapshot(&snapshot);
@@ -97,9 +100,11 @@ async fn run_round(
         .query_one(&statement, &[&slot_name, &RESTART_LAG_BYTES_MAX, &is_new_session])
         .await?;
     // The reader handles the end of a relay, and drops the node's own slot when it joins one.
-    if !row.get::<_, bool>(0)
-        && context.get_slot().is_some_and(|now| now.is_own && now.name == slot_name)
-    {
+    let is_inactive = !row.get::<_, bool>(0)
+        && context.get_slot().is_some_and(|now| now.is_own && now.name == slot_name);
+    // The reader also reconnects to get past a transaction. A session that ended then would be
+    // followed by one that begins with the same transaction and the same first round.
+    if std::mem::replace(was_inactive, is_inactive) && is_inactive {
         return Err(Error::Interrupted(format!("replication slot {slot_name} is not active")));
     }
     if row.get::<_, i64>(1).cast_unsigned() != session.epoch {
