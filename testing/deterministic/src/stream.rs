@@ -118,7 +118,10 @@ impl World {
             self.coverage.record_if(commit.work.is_rewrite, Branch::TableInvalidated);
             let mut transaction = stream.create_transaction(commit, state.incarnation);
             let change_count = transaction.changes.len();
-            if self.options.has_bulk_changes && change_count > 0 && self.rng.random_bool(0.3) {
+            // It is a fault, because a list that otherwise needs no fetch then waits for a locked table.
+            let may_summarize =
+                self.options.has_bulk_changes && !self.is_healed && change_count > 0;
+            if may_summarize && self.rng.random_bool(0.3) {
                 summarize_table(&mut transaction.changes, self.rng.random_range(0..change_count));
             }
             events.push(StreamEvent::Transaction(Arc::new(transaction)));
