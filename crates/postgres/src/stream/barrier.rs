@@ -1,4 +1,6 @@
 //! Barriers and heartbeats: transactional logical messages that a node sends to itself.
+//!
+//! A message has the barrier of the node that commits it, and then those of its relay's subscribers.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -17,6 +19,8 @@ pub(super) struct Barrier {
     pub number: u64,
     /// Since the node's start.
     pub sent_time: Duration,
+    /// The relaying node commits it.
+    pub is_delegated: bool,
 }
 
 impl Barrier {
@@ -24,9 +28,14 @@ impl Barrier {
         [self.node_id, self.number, self.sent_time.as_nanos() as u64].map(u64::to_be_bytes).concat()
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
-        let mut read = || bytes.try_get_u64().ok();
-        Some(Self { node_id: read()?, number: read()?, sent_time: Duration::from_nanos(read()?) })
+    /// The barrier of `node_id` in a message's `content`.
+    pub fn find(content: &[u8], node_id: u64) -> Option<Self> {
+        content.chunks(3 * size_of::<u64>()).enumerate().find_map(|(index, mut bytes)| {
+            let mut read = || bytes.try_get_u64().ok();
+            read().filter(|own| *own == node_id)?;
+            let (number, sent_time) = (read()?, Duration::from_nanos(read()?));
+            Some(Self { node_id, number, sent_time, is_delegated: index > 0 })
+        })
     }
 }
 

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::barrier::LagMeter;
 use super::event::Commit;
 use super::history::HistoryMonitor;
-use super::relay::Relay;
+use super::relay::{Relay, SharedWork};
 use super::slow_source::WaitMeter;
 use crate::adaptation::Deployments;
 use crate::connection::Connector;
@@ -75,6 +75,7 @@ pub(super) struct Upstream {
     pub control: DatabaseSession,
     pub primary: Primary,
     pub slot_kind: SlotKind,
+    pub shared_work: SharedWork,
 }
 
 /// The slot that a node reads, directly or through its owner's relay.

@@ -35,7 +35,7 @@ pub(super) enum Event {
     Data(Bytes),
     /// A relation's id and a `RowSummary`, in place of that relation's rows.
     Summary(Bytes),
-    /// A relay's heartbeat is one without content.
+    /// A relay's heartbeat is one without content, and its durable LSN one with only that.
     Barrier(Bytes),
     Invalidation(Bytes),
     Commit {

@@ -2,13 +2,15 @@
 //! failover can still lose it.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_postgres::types::PgLsn;
 
 use super::barrier::{HEARTBEAT_INTERVAL, create_rate_limiter};
+use super::context::Upstream;
 use super::output::{DecodedTransaction, Output};
 use super::rewrites::{RewriteMonitor, has_no_ddl};
 use crate::error::{Error, run_with_timeout};
@@ -23,6 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A standby's flush takes about as long as two polls, and a timer at least 1 ms.
 const IMMEDIATE_POLL_COUNT: usize = 4;
 const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
+/// How long a subscriber waits for its relay to report a transaction as durable, before it polls.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(30);
 /// How long a durable migration that is not visible may delay later transactions.
 const VISIBILITY_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -37,6 +41,7 @@ const FLUSH_SQL: &str = "
 pub(super) type QueuedTransaction = (DecodedTransaction, OwnedSemaphorePermit);
 
 pub(super) struct Gate {
+    upstream: Arc<Upstream>,
     session: DatabaseSession,
     topology: Topology,
     rate_limiter: governor::DefaultDirectRateLimiter,
@@ -47,8 +52,9 @@ pub(super) struct Gate {
 }
 
 impl Gate {
-    pub fn new(session: DatabaseSession, topology: Topology) -> Self {
+    pub fn new(upstream: Arc<Upstream>, session: DatabaseSession, topology: Topology) -> Self {
         Self {
+            upstream,
             session,
             topology,
             rate_limiter: create_rate_limiter(POLL_INTERVAL),
@@ -70,6 +76,7 @@ impl Gate {
                     // The reader has ended, and the session ends with its error.
                     return std::future::pending().await;
                 };
+                self.wait_for_relay(&queued.0).await;
                 self.wait_until_durable(queued.0.end_lsn).await?;
                 self.check_rewrites(&queued.0, rewrites).await?;
                 Ok::<_, Error>(queued)
@@ -127,6 +134,20 @@ impl Gate {
         self.rate_limiter.until_ready().await;
     }
 
+    /// The relay's gate has the same transactions, except the barriers that this node commits itself.
+    async fn wait_for_relay(&mut self, transaction: &DecodedTransaction) {
+        if transaction.end_lsn <= self.durable_lsn || self.standalone_until.is_some() {
+            return;
+        }
+        let is_own = transaction.barrier.is_some_and(|barrier| !barrier.is_delegated);
+        let is_final = |lsn: &Option<u64>| {
+            lsn.is_none_or(|lsn| is_own || lsn == 0 || lsn >= transaction.end_lsn)
+        };
+        let mut lsns = self.upstream.shared_work.relayed_durable_lsn.subscribe();
+        drop(timeout(RELAY_TIMEOUT, lsns.wait_for(is_final)).await);
+        self.durable_lsn = self.durable_lsn.max(lsns.borrow().unwrap_or(0));
+    }
+
     async fn wait_until_durable(&mut self, lsn: u64) -> Result<(), Error> {
         let start_time = Instant::now();
         let mut poll_count = 0;
@@ -149,7 +170,10 @@ impl Gate {
         self.standalone_until = (quorum_size == 0).then(|| Instant::now() + HEARTBEAT_INTERVAL);
         let flush_lsns: Vec<PgLsn> = row.get(1);
         if let Some(&lsn) = quorum_size.checked_sub(1).and_then(|index| flush_lsns.get(index)) {
-            self.durable_lsn = self.durable_lsn.max(lsn.into());
+            let lsn = self.durable_lsn.max(lsn.into());
+            self.durable_lsn = lsn;
+            let shared_lsn = &self.upstream.shared_work.own_durable_lsn;
+            shared_lsn.send_if_modified(|old| std::mem::replace(old, lsn) != lsn);
         }
         Ok(())
     }

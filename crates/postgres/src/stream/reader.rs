@@ -64,8 +64,8 @@ impl Reader {
         loop {
             let transaction = self.read_transaction().await?;
             let commit = transaction.commit;
-            self.source.acknowledge_wal().await;
-            if let Some(barrier) = transaction.barrier {
+            self.source.acknowledge_wal();
+            if let Some(barrier) = transaction.barrier.filter(|own| !own.is_delegated) {
                 context.decoding_lag.lock().unwrap().handle_arrival(barrier);
             }
             // Another node's barrier is not worth a poll of the gate.
@@ -106,7 +106,8 @@ impl Reader {
         };
         let Err(error) = &result else { return result };
         tracing::warn!(%error, "the relay has failed, so this node reads a slot of its own");
-        if let Transport::Relay(subscription) = &self.source.transport {
+        if let Transport::Relay(subscription) = &mut self.source.transport {
+            subscription.stop_sharing();
             subscription.demote_offer(&self.upstream).await?;
         }
         let resume = self.upstream.resume_source(commit);
@@ -136,10 +137,11 @@ impl Reader {
         };
         run_with_timeout("catching up", CATCH_UP_TIMEOUT, catch_up).await?;
         if let (Transport::Relay(subscription), true) = (
-            &candidate.transport,
+            &mut candidate.transport,
             candidate.last_commit == Some(commit) && !publisher.has_subscribers(),
         ) {
             tracing::info!(slot_name = subscription.slot.name, "reading another node's slot");
+            subscription.start_sharing();
             let own_slot = self.upstream.context.set_slot(subscription.slot.clone());
             self.source = candidate;
             let upstream = self.upstream.clone();

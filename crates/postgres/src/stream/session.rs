@@ -131,13 +131,14 @@ impl Follower {
 
         // The barriers also detect a server that hangs while the slot is being created.
         let mut tasks = JoinSet::new();
-        tasks.spawn(barrier_writer::write_barriers(context.clone(), barrier_session));
         let upstream = Arc::new(Upstream {
             context: context.clone(),
             control,
             primary: primary.clone(),
             slot_kind,
+            shared_work: Default::default(),
         });
+        tasks.spawn(barrier_writer::write_barriers(upstream.clone(), barrier_session));
         if slot_kind == SlotKind::Temporary {
             tasks.spawn(retention::limit_retained_wal(upstream.clone()));
         }
@@ -150,13 +151,13 @@ impl Follower {
 
         let (sender, queue) = mpsc::channel(QUEUE_LENGTH_MAX);
         tasks.spawn(slow_source::detect_slow_source(upstream.clone()));
+        let gate = Gate::new(upstream.clone(), gate_session, topology);
         let reader = Reader { upstream, source, candidate: None };
         tasks.spawn(reader.read_transactions(resume_commit, sender));
         tasks.spawn(maintenance::run_maintenance(context.clone(), maintenance_session));
         for endpoint in &context.connector.endpoints {
             tasks.spawn(slot::drop_abandoned_slots(context.clone(), endpoint.clone()));
         }
-        let gate = Gate::new(gate_session, topology);
         tokio::select! {
             result = gate.release_transactions(queue, &mut self.output, &mut self.rewrites) => result,
             error = wait_for_failure(&mut tasks) => Err(error),

@@ -100,8 +100,7 @@ impl Source {
                     self.decoder.handle_summary(&content, control.get_client()).await?
                 }
                 Event::Barrier(content) => {
-                    barrier =
-                        Barrier::decode(&content).filter(|own| own.node_id == context.node_id);
+                    barrier = Barrier::find(&content, context.node_id);
                 }
                 Event::Invalidation(content) => self.decoder.handle_invalidation(&content),
                 Event::Commit { commit, end_lsn } => break (commit, end_lsn),
@@ -113,7 +112,7 @@ impl Source {
     }
 
     /// Lets the slot advance to what this node, and each node that it relays to, no longer needs.
-    pub async fn acknowledge_wal(&mut self) {
+    pub fn acknowledge_wal(&mut self) {
         let context = &self.upstream.context;
         let lsn = context.progress.lock().unwrap().acknowledged_lsn;
         let held = context
@@ -123,7 +122,7 @@ impl Source {
             .filter(|(_, until)| tokio::time::Instant::now() < *until);
         let lsn = held.map_or(lsn, |(held_lsn, _)| lsn.min(held_lsn));
         match &mut self.transport {
-            Transport::Relay(subscription) => subscription.acknowledge_wal(lsn).await,
+            Transport::Relay(subscription) => subscription.acknowledge_wal(lsn),
             Transport::Slot(replication, _) => {
                 let held_lsn = context.relay.as_ref().and_then(|relay| relay.get_held_lsn());
                 replication.connection.acknowledge_wal(lsn.min(held_lsn.unwrap_or(lsn)));

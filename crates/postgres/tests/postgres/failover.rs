@@ -105,6 +105,29 @@ async fn one_standby_down_stalls_nothing_and_two_stall_the_stream() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn subscriber_releases_only_what_a_standby_has_even_while_its_relay_releases_nothing() {
+    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    // Nobody reads the relaying node's events, so its gate stops after a few dozen transactions.
+    let _relay = fixture.start_node().await;
+    fixture.wait_for_sql(0, "EXISTS (SELECT FROM muster.live_relays)");
+    let mut node = fixture.start_node().await;
+    fixture.wait_for_sql(0, HAS_ONE_ACTIVE_SLOT);
+    for first_id in [1, 1001] {
+        fixture.cluster.pause(1).unwrap();
+        fixture.cluster.pause(2).unwrap();
+        let inserts = format!(
+            "SET synchronous_commit = local;
+             DO 'BEGIN FOR id IN {first_id} .. {first_id} + 99 LOOP INSERT INTO items VALUES (id); COMMIT; END LOOP; END'"
+        );
+        fixture.run_sql(0, &inserts);
+        node.wait_for_interruption().await;
+        fixture.cluster.resume(1).unwrap();
+        fixture.cluster.resume(2).unwrap();
+        assert_eq!(node.receive_summaries().await.len(), 100);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn search_that_waits_for_a_silent_primary_finds_a_standby_that_is_promoted_meanwhile() {
     let mut fixture = ClusterFixture::start(Failover::Manual).await;
     fixture.cluster.pause(0).unwrap();

@@ -92,6 +92,33 @@ async fn subscriber_decodes_tables_described_before_it_joined_and_outlives_a_sto
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn relay_commits_the_barriers_of_a_subscriber() {
+    /// That of pgoutput's message for two nodes' barriers.
+    const MESSAGE_LENGTH: usize = 79;
+    let fixture = Fixture::start().await;
+    fixture.run_sql("SELECT pg_create_logical_replication_slot('observer', 'pgoutput')");
+    let mut relay = fixture.start_node().await;
+    relay.events.close();
+    fixture.wait_for_sql("EXISTS (SELECT FROM muster.live_relays)").await;
+    let mut node = fixture.start_node().await;
+    fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
+    let sql = format!(
+        "SELECT count(*) > 0 FROM pg_logical_slot_get_binary_changes('observer', NULL, NULL,
+             'proto_version', '1', 'publication_names', 'muster', 'messages', 'true')
+         WHERE get_byte(data, 0) = ascii('M') AND length(data) = {MESSAGE_LENGTH}"
+    );
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    for id in 1.. {
+        fixture.run_sql(&format!("INSERT INTO items VALUES ({id})"));
+        assert_eq!(node.receive_summaries().await, [format!("items +{id}")]);
+        if fixture.run_sql(&sql) == "t" {
+            break;
+        }
+        assert!(std::time::Instant::now() < deadline, "no commit had the barriers of two nodes");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn subscriber_leaves_a_paused_relay_without_a_gap() {
     let fixture = Fixture::start().await;
     let runtime =

@@ -1,8 +1,9 @@
 //! Relays one node's replication slot to the others, so that the primary decodes its WAL once.
 //!
 //! Every node starts on a slot of its own, offers it in `muster.relays`, and changes to the oldest
-//! offer. A relay carries the server's committed transactions, and each node keeps its own barriers and
-//! its own gate, so no guarantee depends on which node relays or on how many do.
+//! offer. A relay carries the server's committed transactions. It also commits its subscribers'
+//! barriers and tells them what the standbys have flushed. A subscriber does either itself if the
+//! relay is late, so no guarantee depends on which node relays or on how many do.
 
 mod publisher;
 mod subscription;
@@ -14,10 +15,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub(super) use self::publisher::Publisher;
 pub(super) use self::subscription::Subscription;
+use super::barrier::Barrier;
 use crate::error::Error;
 
 /// A subscriber that has acknowledged nothing for this long no longer holds the slot back. If it
@@ -25,6 +28,25 @@ use crate::error::Error;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(15);
 /// Both ends send something at this interval, even while the server decodes a bulk transaction.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A subscriber sends numbers of 64 bits: an LSN to acknowledge, or a barrier's number with this bit
+/// and then its time. It sends a barrier only to a relay that has reported a durable LSN.
+const BARRIER_FLAG: u64 = 1 << 63;
+
+/// What a relay does once for all its subscribers. It belongs to one replication session, because an
+/// LSN means something only in one server's history.
+#[derive(Default)]
+pub(super) struct SharedWork {
+    /// How far this node's gate has seen the standby quorum flush.
+    pub own_durable_lsn: watch::Sender<u64>,
+    /// The same for the node whose relay this one reads. It is 0 if the server has no standbys, and
+    /// `None` without a relay that shares its work.
+    pub relayed_durable_lsn: watch::Sender<Option<u64>>,
+    /// The last barrier that this node has asked its relay to commit.
+    pub delegated_barrier: watch::Sender<Option<Barrier>>,
+    /// By node id, the barriers that this node's next commit must carry.
+    pub subscriber_barriers: Mutex<HashMap<u64, Barrier>>,
+}
 
 /// The state that outlives a replication session.
 pub(crate) struct Relay {

@@ -13,11 +13,12 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Relay;
 use super::subscription::{Subscription, subscribe_to_oldest};
 use super::tls::{Token, create_acceptor, hash_token};
+use super::{BARRIER_FLAG, HOLD_TIMEOUT, Relay};
 use crate::error::{Error, run_with_timeout};
 use crate::settings::SlotKind;
+use crate::stream::barrier::Barrier;
 use crate::stream::context::Upstream;
 use crate::stream::event::{Event, encode_event};
 use crate::stream::pgoutput::get_described_relation;
@@ -166,19 +167,33 @@ impl Shared {
             result = search => result,
             never = self.accept_subscribers(acceptor) => Ok(never),
             never = self.send_heartbeats() => Ok(never),
+            never = self.send_durable_lsns() => Ok(never),
         }
     }
 
     async fn send_heartbeats(&self) -> Infallible {
-        let mut frame = Vec::new();
-        encode_event(&Event::Barrier(Bytes::new()), |bytes| frame.extend_from_slice(bytes));
-        let frame = Bytes::from(frame);
         loop {
             tokio::time::sleep(super::HEARTBEAT_INTERVAL).await;
-            // An event that spans chunks is sent under this lock.
-            let _relations = self.relations.lock().unwrap();
-            let _ = self.chunks.send(frame.clone());
+            self.send_notice(&[]);
         }
+    }
+
+    /// It repeats the LSN for new subscribers.
+    async fn send_durable_lsns(&self) -> Infallible {
+        let mut lsns = self.upstream.shared_work.own_durable_lsn.subscribe();
+        loop {
+            let _ = tokio::time::timeout(super::HEARTBEAT_INTERVAL, lsns.changed()).await;
+            let lsn = *lsns.borrow_and_update();
+            self.send_notice(&lsn.to_be_bytes());
+        }
+    }
+
+    fn send_notice(&self, content: &[u8]) {
+        let (event, mut frame) = (Event::Barrier(Bytes::copy_from_slice(content)), Vec::new());
+        encode_event(&event, |bytes| frame.extend_from_slice(bytes));
+        // An event that spans chunks is sent under this lock.
+        let _relations = self.relations.lock().unwrap();
+        let _ = self.chunks.send(frame.into());
     }
 
     async fn accept_subscribers(self: &Arc<Self>, acceptor: TlsAcceptor) -> Infallible {
@@ -239,16 +254,26 @@ impl Shared {
                 }
             }
         };
-        let read_acknowledgements = async {
+        let read_requests = async {
+            let Upstream { context, shared_work, .. } = &*self.upstream;
             loop {
-                let read = reader.read_u64();
-                let lsn = run_with_timeout("an acknowledgement", super::HOLD_TIMEOUT, read).await?;
-                self.relay.set_hold(node_id, lsn);
+                match run_with_timeout("a request", HOLD_TIMEOUT, reader.read_u64()).await? {
+                    lsn @ ..BARRIER_FLAG => self.relay.set_hold(node_id, lsn),
+                    flagged => {
+                        let time_ns =
+                            run_with_timeout("a request", HOLD_TIMEOUT, reader.read_u64()).await?;
+                        let (number, sent_time) =
+                            (flagged - BARRIER_FLAG, Duration::from_nanos(time_ns));
+                        let barrier = Barrier { node_id, number, sent_time, is_delegated: true };
+                        shared_work.subscriber_barriers.lock().unwrap().insert(node_id, barrier);
+                        context.request_heartbeat();
+                    }
+                }
             }
         };
         tokio::select! {
             result = write_chunks => result,
-            result = read_acknowledgements => result,
+            result = read_requests => result,
         }
     }
 }

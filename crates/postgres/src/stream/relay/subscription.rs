@@ -7,14 +7,18 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use rustls::pki_types::ServerName;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::BARRIER_FLAG;
 use super::tls::{SERVER_NAME, Token, create_connector};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
+use crate::stream::barrier::Barrier;
 use crate::stream::context::{Slot, Upstream};
 use crate::stream::event::{Event, decode_event};
 use crate::stream::pgoutput::get_described_relation;
@@ -36,8 +40,12 @@ const DEMOTION_SQL: &str =
 
 pub(in crate::stream) struct Subscription {
     pub slot: Slot,
-    frames: FramedRead<TlsStream<TcpStream>, LengthDelimitedCodec>,
-    acknowledged_lsn: u64,
+    upstream: Arc<Upstream>,
+    frames: FramedRead<ReadHalf<TlsStream<TcpStream>>, LengthDelimitedCodec>,
+    acknowledged_lsn: watch::Sender<u64>,
+    /// It is the node's source, so the relay's history is known to be the node's.
+    is_sharing: bool,
+    _writer: AbortOnDropHandle<std::io::Result<()>>,
     /// The descriptions of tables up to the first commit, and that commit.
     first_events: VecDeque<Event>,
 }
@@ -62,10 +70,18 @@ pub(super) async fn subscribe_to_oldest(
     socket.write_all(&[token, numbers.as_flattened()].concat()).await?;
     socket.flush().await?;
     let codec = LengthDelimitedCodec::builder().max_frame_length(u32::MAX as usize).new_codec();
-    let frames = FramedRead::with_capacity(socket, codec, READ_BUFFER_BYTES);
-    let slot = Slot { name: row.get(0), is_own: false };
-    let mut subscription =
-        Subscription { slot, frames, acknowledged_lsn, first_events: VecDeque::new() };
+    let (reader, writer) = tokio::io::split(socket);
+    let (acknowledged_lsn, lsns) = watch::channel(acknowledged_lsn);
+    let barriers = upstream.shared_work.delegated_barrier.subscribe();
+    let mut subscription = Subscription {
+        slot: Slot { name: row.get(0), is_own: false },
+        upstream: upstream.clone(),
+        frames: FramedRead::with_capacity(reader, codec, READ_BUFFER_BYTES),
+        acknowledged_lsn,
+        is_sharing: false,
+        _writer: AbortOnDropHandle::new(tokio::spawn(write_requests(writer, lsns, barriers))),
+        first_events: VecDeque::new(),
+    };
     // The rows of this transaction may be incomplete, but its commit is the server's.
     while !matches!(subscription.first_events.back(), Some(Event::Commit { .. })) {
         let event = subscription.receive_event().await?;
@@ -78,7 +94,37 @@ pub(super) async fn subscribe_to_oldest(
     Ok(Some(subscription))
 }
 
+/// A failure shows in the next read.
+async fn write_requests(
+    mut socket: WriteHalf<TlsStream<TcpStream>>,
+    mut lsns: watch::Receiver<u64>,
+    mut barriers: watch::Receiver<Option<Barrier>>,
+) -> std::io::Result<()> {
+    loop {
+        let numbers = tokio::select! {
+            Ok(()) = lsns.changed() => vec![*lsns.borrow_and_update()],
+            Ok(()) = barriers.changed() => (barriers.borrow_and_update().iter())
+                .flat_map(|own| [own.number | BARRIER_FLAG, own.sent_time.as_nanos() as u64])
+                .collect(),
+            else => return Ok(()),
+        };
+        socket.write_all(&Vec::from_iter(numbers.into_iter().flat_map(u64::to_be_bytes))).await?;
+        socket.flush().await?;
+    }
+}
+
 impl Subscription {
+    /// Call it when this becomes the node's source.
+    pub fn start_sharing(&mut self) {
+        self.is_sharing = true;
+    }
+
+    /// Call it before another source replaces this one.
+    pub fn stop_sharing(&mut self) {
+        self.is_sharing = false;
+        self.upstream.shared_work.relayed_durable_lsn.send_replace(None);
+    }
+
     pub async fn read_event(&mut self) -> Result<Event, Error> {
         match self.first_events.pop_front() {
             Some(event) => Ok(event),
@@ -93,7 +139,13 @@ impl Subscription {
             let frame = run_with_timeout("reading from the relay", SILENCE_TIMEOUT, read).await?;
             match frame.and_then(|frame| decode_event(frame.freeze())) {
                 Some(Event::Barrier(content)) if content.is_empty() => {
-                    self.send_acknowledgement().await;
+                    self.acknowledged_lsn.send_modify(|_| {});
+                }
+                Some(Event::Barrier(content)) if content.len() == size_of::<u64>() => {
+                    if self.is_sharing {
+                        let lsn = bytes::Buf::get_u64(&mut &content[..]);
+                        self.upstream.shared_work.relayed_durable_lsn.send_replace(Some(lsn));
+                    }
                 }
                 Some(event) => return Ok(event),
                 None => return Err(Error::Interrupted("the relay's stream has ended".into())),
@@ -101,17 +153,8 @@ impl Subscription {
         }
     }
 
-    pub async fn acknowledge_wal(&mut self, lsn: u64) {
-        if std::mem::replace(&mut self.acknowledged_lsn, lsn) != lsn {
-            self.send_acknowledgement().await;
-        }
-    }
-
-    /// A failure shows in the next read.
-    async fn send_acknowledgement(&mut self) {
-        let (socket, lsn) = (self.frames.get_mut(), self.acknowledged_lsn);
-        let write = async { socket.write_u64(lsn).await.and(socket.flush().await) };
-        let _ = tokio::time::timeout(SILENCE_TIMEOUT, write).await;
+    pub fn acknowledge_wal(&self, lsn: u64) {
+        self.acknowledged_lsn.send_if_modified(|old| std::mem::replace(old, lsn) != lsn);
     }
 
     /// Keeps the nodes from choosing this relay again, if this node leaves it for being slow.
