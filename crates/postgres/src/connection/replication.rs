@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::{BufMut, Bytes};
+use futures_util::FutureExt;
 use pgwire_replication::protocol::framing::{
     MessageReader, write_copy_data, write_password_message, write_query, write_startup_message,
 };
@@ -19,7 +20,9 @@ use pgwire_replication::protocol::{BackendMessage, parse_auth_request, parse_err
 use pgwire_replication::{Lsn, PgWireError};
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
+use tokio::task::coop::unconstrained;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{APPLICATION_NAME, Configuration, Connector, Endpoint};
@@ -31,11 +34,20 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// A message has the old and the new version of a row, and a large set's row may have 64 MB.
 const MESSAGE_SIZE_MAX: usize = 130 << 20;
+/// The server sends each row in a packet of its own while the client reads at once. If the client
+/// pauses, TCP merges them, which saves the server two thirds of its time (journal/bulk-transactions.md).
+const PAUSE_DURATION: Duration = Duration::from_millis(20);
+/// A pause that collects fewer messages is no faster, as with a small socket buffer.
+const PAUSE_MESSAGE_COUNT_MIN: usize = 2000;
+/// The time without pauses that follows such a one.
+const PAUSE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Its socket closes when it is dropped.
 pub(crate) struct ReplicationConnection {
     reader: BufReader<Box<dyn AsyncRead + Unpin + Send>>,
     messages: MessageReader,
+    /// The end of the last pause, and the messages since the socket was last empty.
+    last_pause: (Instant, usize),
     /// `status_task` takes it when replication starts.
     writer: Box<dyn AsyncWrite + Unpin + Send>,
     acknowledged_lsn: Arc<AtomicU64>,
@@ -80,6 +92,7 @@ impl ReplicationConnection {
         Self {
             reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
             messages: MessageReader::new().with_max_message_size(MESSAGE_SIZE_MAX),
+            last_pause: (Instant::now(), 0),
             writer,
             acknowledged_lsn: Arc::default(),
             status_task: None,
@@ -129,11 +142,28 @@ impl ReplicationConnection {
         self.acknowledged_lsn.fetch_max(lsn, Ordering::Relaxed);
     }
 
+    /// Lets messages accumulate if none has arrived. Call it only while thousands are likely to follow.
+    pub async fn pause_reading(&mut self) {
+        if unconstrained(self.reader.fill_buf()).now_or_never().is_some() {
+            return;
+        }
+        let (end_time, message_count) = self.last_pause;
+        let elapsed = end_time.elapsed();
+        let has_gained = message_count >= PAUSE_MESSAGE_COUNT_MIN;
+        if has_gained || elapsed >= PAUSE_RETRY_DELAY {
+            tokio::time::sleep(PAUSE_DURATION).await;
+            self.last_pause = (Instant::now(), 0);
+        } else {
+            self.last_pause.1 = 0;
+        }
+    }
+
     /// The next message of the output plugin.
     pub async fn read_data(&mut self) -> Result<Bytes, Error> {
         loop {
             let payload = self.read_until(b'd').await?;
             if let ReplicationCopyData::XLogData { data, .. } = parse_copy_data(payload)? {
+                self.last_pause.1 += 1;
                 return Ok(data);
             }
         }

@@ -24,6 +24,8 @@ use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
 
 /// How long [`Mode::Whole`] waits for a commit that may never come.
 const WHOLE_MODE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A transaction or block with this many messages is read with pauses. A pause costs a smaller one more than it saves.
+const BULK_MESSAGE_COUNT_MIN: usize = 5000;
 /// The server ends the walsender of a paused or unreachable node, which frees a temporary slot.
 const REPLICATION_SETTINGS: &str = "-c wal_sender_timeout=15s -c statement_timeout=0 \
     -c lock_timeout=0 -c idle_session_timeout=0 -c client_connection_check_interval=1s";
@@ -56,6 +58,8 @@ pub(super) struct Replication {
     commit: Option<Commit>,
     /// The open transaction whose block is being read.
     block_xid: Option<u32>,
+    /// The messages of the transaction or block that is being read.
+    message_count: usize,
     open_transactions: OpenTransactions,
     /// The rest of a transaction that was sent in blocks, or what replaces one that was skipped.
     queued_events: VecDeque<Event>,
@@ -142,6 +146,13 @@ impl Replication {
     /// Reads one message, which may have no event or add to `queued_events`.
     async fn receive_event(&mut self, upstream: &Upstream) -> Result<Option<Event>, Error> {
         let create_error = || Error::Interrupted("malformed or misplaced pgoutput message".into());
+        self.message_count = match (self.commit, self.block_xid) {
+            (None, None) => 0,
+            _ => self.message_count + 1,
+        };
+        if self.message_count >= BULK_MESSAGE_COUNT_MIN {
+            self.connection.pause_reading().await;
+        }
         let read = self.connection.read_data();
         let data = upstream.context.source_waits.measure_wait(read).await?;
         upstream.context.activity.record_event();
@@ -249,6 +260,7 @@ impl Upstream {
             mode: Mode::Blocks,
             commit: None,
             block_xid: None,
+            message_count: 0,
             open_transactions: OpenTransactions::new(self.context.options.transaction_bytes_max),
             queued_events: VecDeque::new(),
         })
