@@ -7,14 +7,19 @@ stopped every list for 8 to 18 s. Above 64 to 256 MB the node also fetched every
 
 ## Options
 
-The walsender's cost for a `DELETE` of 500,000 narrow rows, read by a script on PostgreSQL 15. Two runs each, at a load average of 70.
+The walsender's CPU seconds for a `DELETE` of 500,000 narrow rows, read by a script on PostgreSQL 15. Two runs each, on a busy and on an idle 32-core machine.
 
-| Slot | CPU s | Verdict |
-|---|---|---|
-| Protocol 1 | 3.0, 3.2 | Nearly all of it follows the commit |
-| **Blocks of 16 MB while the transaction is open** | 1.7, 1.8 | Chosen. Nothing is written to disk, and the work overlaps the writer's |
-| The same, and the client pauses 1 or 5 ms between reads | 1.8 to 3.1 | **Wrong guess:** that fewer wake-ups would save the sender's system time. Only 20 ms did (1.5, 1.6), which freshness cannot afford |
-| A second slot whose publication lacks the table | 0.6, 0.6 | Not built |
+| Slot and client | Load 70 | Idle | Verdict |
+|---|---|---|---|
+| Protocol 1 | 3.0, 3.2 | | Nearly all of it follows the commit |
+| Blocks of 16 MB while the transaction is open | 1.7, 1.8 | 4.4, 4.2 | Nothing is written to disk, and the work overlaps the writer's |
+| The same, and the client pauses 1 to 5 ms when its socket is empty | 1.8 to 3.1 | 2.5 to 3.7 | |
+| **The same with 20 ms** | 1.5, 1.6 | 1.5, 1.5 | Chosen, after 5,000 messages of one block or transaction. 50 ms gains no more |
+| The same, with a fixed receive buffer of 128 kB | | 1.4, 1.5 | It takes 6.6 s, so a pause that collects under 2,000 messages suspends the pauses |
+| A second slot whose publication lacks the table | 0.6, 0.6 | 0.5, 0.4 | Not built |
+
+**Wrong guess:** that pauses gain nothing. On the busy machine the client was late anyway. On the idle one it read each row in a packet of its own, and the
+kernel took five sixths of the walsender's time. A client that does not read delays its acknowledgements, so TCP merges the rows.
 
 A second slot still reads every WAL record, so it is only three times as fast, and it adds that third to the decoding of every storm. Someone must also declare
 the groups of tables, and a checkpoint has one position: a write's verdict, a join and a barrier would wait for the slower slot.
@@ -41,3 +46,8 @@ match 3 to 5% of the keys after a million values, and a view has hundreds of sli
 
 It had given no result in 200 s. The product does not stall: a test build of the earlier code passed after 353 s at a load average near 100. The first sync of its 300 full devices
 took 107 s, the storm and the convergence 37 s, and the check 167 s.
+
+## Found on the way
+
+- `array_without_binary_output.py` left a list stale for 30 s in one of 52 runs, whose logs were not kept. In a third of the others, maintenance saw the slot inactive while the reader
+  reconnected, and ended the session. The next session begins with the same transaction and the same check, so that can repeat. The check now needs two rounds. That it was the cause is inferred.

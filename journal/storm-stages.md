@@ -46,7 +46,6 @@ checkpoint went out after 5 ms and took the stock list along. The second change 
 - The number of push connections is the largest known factor. With 12 per shard instead of 30, the lists' p99 was 1.7 s instead of 4.6 s, that of freshness 0.8 s instead of 2.8 s, and the
   database's CPU 52 s instead of 63 s, in one run each. Probably the runnable backends leave the walsender less than the 40% of a core that it needs. A standby 20 ms away needs the
   30, so the limit should count only the backends that are not waiting for a commit.
-- The gate's polls and the barriers are per node. In the storm of 215 devices each took about 2% of the database's CPU.
 - A reconnect still has 100 kB. Its parts were not measured.
 - Every partition still receives every change. The first step of routing is within a node: one index from a route's key to the partitions, which the stream's thread
   consults once. A new slice can miss changes that were routed before its key was registered, and `TransactionBuffer` repairs exactly that only if it has every

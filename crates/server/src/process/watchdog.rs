@@ -27,6 +27,9 @@ pub enum NodeThread {
 pub type StepHook = Arc<dyn Fn(NodeThread) + Send + Sync>;
 
 /// It counts checks and reads no clock, so a pause of the whole process is no stall.
+///
+/// Its thread writes to it for every changed row, so it shares no cache line with another one.
+#[repr(align(128))]
 pub(crate) struct Watchdog {
     thread: NodeThread,
     hook: Option<StepHook>,
