@@ -106,23 +106,22 @@ async fn one_standby_down_stalls_nothing_and_two_stall_the_stream() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn subscriber_releases_only_what_a_standby_has_even_while_its_relay_releases_nothing() {
-    let mut fixture = ClusterFixture::start(Failover::Manual).await;
+    let fixture = ClusterFixture::start(Failover::Manual).await;
     // Nobody reads the relaying node's events, so its gate stops after a few dozen transactions.
     let _relay = fixture.start_node().await;
     fixture.wait_for_sql(0, "EXISTS (SELECT FROM muster.live_relays)");
     let mut node = fixture.start_node().await;
     fixture.wait_for_sql(0, HAS_ONE_ACTIVE_SLOT);
+    fixture.disconnect_standby(2);
     for first_id in [1, 1001] {
-        fixture.cluster.pause(1).unwrap();
-        fixture.cluster.pause(2).unwrap();
+        fixture.disconnect_standby(1);
         let inserts = format!(
             "SET synchronous_commit = local;
              DO 'BEGIN FOR id IN {first_id} .. {first_id} + 99 LOOP INSERT INTO items VALUES (id); COMMIT; END LOOP; END'"
         );
         fixture.run_sql(0, &inserts);
         node.wait_for_interruption().await;
-        fixture.cluster.resume(1).unwrap();
-        fixture.cluster.resume(2).unwrap();
+        fixture.run_sql(1, "ALTER SYSTEM RESET primary_conninfo; SELECT pg_reload_conf()");
         assert_eq!(node.receive_summaries().await.len(), 100);
     }
 }

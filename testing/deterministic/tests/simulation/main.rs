@@ -45,7 +45,7 @@ fn promises_hold_in_rare_histories() {
 
 #[test]
 fn promises_hold_when_commits_arrive_as_summaries() {
-    for seed in 1000..1100 {
+    for seed in 0..100 {
         let options = Options { has_bulk_changes: true, ..Options::default() };
         let violations = run_history(seed, options).violations;
         assert!(violations.is_empty(), "seed {seed}: {violations:?}");
