@@ -91,3 +91,22 @@ No change was found to hide a fault. Two record a behaviour that is worse than a
 | A stopped uplink lets heartbeats pass | Sound: a device now replaces that connection, which `stalled_upstream_delays_write.py` requires in 2 rounds |
 | Overloads, composite values, lists of keys, trigger versions, seeded histories, Neon, the promise check's history | The same or stricter |
 | The web scenarios also run in Node.js; the fleet's checkers | The same assertions |
+
+## The third review
+
+A third model that wrote none of the code read the tests that were changed after 83019bcc. It ran no Rust test. Two lines of the known
+issues had been removed although they were still true, and both are back.
+
+| Change | Verdict |
+|---|---|
+| `rejection_multiplies_cost_of_contested_backlog.py` allows 19 trigger calls per write instead of 4, and lost its `known_failure` | **Not as strict, and it hid a delay.** It is a fair test against more trials and against planning each anew. But 500 such writes took 21, 26 and 44 s, so they can still miss P4's 30 s. `contested_backlog_runs_trials_per_argument.py` has the old limit and is expected to fail |
+| Both cost scripts count calls per transaction | The largest count is stricter than the mean. **Looser:** a write that a node repeats in a new transaction is not seen |
+| `reopened_window_keeps_the_spare_row_that_had_moved_up` and `incomplete_total_keeps_deleted_row.py` now pass | Their steps are the same. **The first one's line also said that other rare causes remain**, and no later sweep shows otherwise. The known issues say so again |
+| `is_download_allowed` repeats a request after `Retry` | As strict: only the content or `Denied` ends it, and a permanent `Retry` times out |
+| Freshness matches a commit only with later checkpoints | Stricter |
+| The fleet's checker follows a moved key | Stricter: it reports a write that two shards decided, and a result from the old shard. A transaction that changes `shard_keys` or `shard_devices` counts as deciding no write |
+| `push_differential.rs` and the simulation also run transactions | The old test has the same assertions. The simulation's reference binds a transaction with the product's own `bind_transaction`, so only the differential test is independent of that |
+| The two scripts of a failed `fsync` | The commit's `fsync` is now the first. Each reply must still equal the state after a crash. The failed `discard_write` is now only in the control |
+| `connect_fleet` follows one `Redirect` | The same assertions, and a second redirect fails |
+| The scenarios read an attachment with `getAttachmentBytes` | The same comparison. `attachments.spec.ts` still calls `getAttachment` |
+| `trigger_dependency_overwrites.py`, `application_overload_cases.py`, `NumberedNames`, `settings.rs`, the queue's tests | The same or stricter |
