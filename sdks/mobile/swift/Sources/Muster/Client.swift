@@ -54,7 +54,7 @@ public final class Client: Sendable {
     }
 
     /// Keeps the query up to date, without converting its rows, until the returned object is released.
-    public func preloadQuery(_ query: some Query) async throws -> AnyObject {
+    public func preloadQuery(_ query: some Query) async throws -> any Sendable {
         try await callCore { try await core.preloadQuery(name: query.call.name, arguments: query.call.arguments) }
     }
 

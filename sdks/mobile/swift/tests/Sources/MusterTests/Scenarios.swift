@@ -34,7 +34,7 @@ struct UntypedDefinition: Query, Mutation {
     var client = try await cluster.openClient(scenario.owner_id)
     var results: [String: AsyncThrowingStream<QueryResult<UntypedDefinition.Row>, Error>] = [:]
     var lastResults: [String: QueryResult<UntypedDefinition.Row>] = [:]
-    var preloads: [AnyObject] = []
+    var preloads: [any Sendable] = []
     for step in scenario.steps {
         let hash = AttachmentHash(step.hash ?? "")
         let content = Data((0..<(step.size ?? 0)).map { UInt8($0 % 251) })
