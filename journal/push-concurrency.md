@@ -21,3 +21,57 @@ at every fifth second of the wall clock. In the unit test's model, that uses 88 
 
 **Wrong guess:** that a window of 512 writes is enough. With 32 cores and a distant standby that is a tenth of a round trip, and the model used 42% of the cores.
 A window now also lasts for as many transactions as are running.
+
+## Runs
+
+S1 with seed 3, which has 120,145 writes, on a 32-core AMD EPYC virtual machine. Each figure is one run. The two series had different hosts, and within a series the runs
+followed each other. These runs were not checked, and they include the two small changes below.
+
+| Series | Limit | Running pushes | Lists p99, s | Database CPU, s | Of that, pushes |
+|---|---|---|---|---|---|
+| 1 | None | 27 | 2.21, 2.07 | 54.3, 55.4 | 37.5, 38.1 |
+| 1 | 1.25 times the undelayed transactions, plus 0.75 per node | 16 | 2.22, 1.28 | 51.8, 51.9 | 35.0, 35.1 |
+| 1 | 1.1 times, plus 0.6 | 12 | 1.40 | 51.6 | 34.2 |
+| 2 | 1.15 times, plus one per 0.4 s that the backlogs have waited | 15 | 0.93, 1.32 | 48.1, 50.6 | 33.2, 35.3 |
+| 2 | The same, without merged fetches | 12 | 0.81 | 47.4 | 31.5 |
+| 2 | **The undelayed transactions, plus one per 0.3 s** | 7 | 0.58 | 43.5 | 28.7 |
+
+**Wrong guess:** that a factor above 1 is needed to fill the cores. The first windows of a storm are cold, and their 350 to 480 us per write became the
+baseline, so the limit stayed where a write took 550 us. Without the factor it fell until a write took 230 us, and the throughput rose.
+
+The term for the waiting time was not timed by itself. Nodes have unequal loads, and their baselines differed by up to 40%, so equal limits leave one queue longer.
+
+| Other change | Gain by itself |
+|---|---|
+| Small fetches with one statement are merged for up to 30 ms, while the node has backlogs | The fetches' CPU in S1 was 3.7 to 4.4 s instead of 5.2 to 5.7 s. In S2 it was 6.5 s instead of 10.3 s. No gain in p99 is established |
+| The record of a device's claims is a prepared statement | Other clients' CPU was 1.9 to 2.1 s instead of 2.7 to 2.9 s |
+| `read_name_version` without aggregates; `get_table_versions` without `pg_prepared_statements` | 23 us instead of 36, and 22 instead of 44, in a warm session. That is about 0.2 ms per backlog |
+| A node warms one more session per round | Not timed. Warming all at once had taken 3.1 of 8.4 s of the database's time in `peer_cold` |
+
+## Roofline
+
+In the best run above, of 43.5 s:
+
+| Work | CPU, s | Per write, us |
+|---|---|---|
+| Pushes. By `pg_stat_user_functions`, the application's statements are 79% of that | 28.7 | 239 |
+| Fetches | 3.7 | 31 |
+| The standby, with its walsender | 3.2 | 27 |
+| Decoding | 2.7 | 22 |
+| The dispatcher, maintenance and the nodes' records | 1.9 | 16 |
+| Barriers, the gate and the monitors | 1.8 | 15 |
+
+So 8 cores allow about 23,000 writes a second, and S1 offers 20,000. Without any statement of Muster's in a push they would allow 27,000. A host that is 15% slower has no slack.
+
+## Without declarations
+
+S2 has about 34,000 transactions instead of 2,000, and its pushes take 66 to 72 s. The limit gains nothing there: a transaction is shorter than a time slice, so
+its execution is rarely delayed, and 17 of 27 wait for their commit. By callgrind, each further transaction has 1.8 million instructions, as many as four writes. That profile is flat:
+285 PL/pgSQL expressions are initialized again in each transaction, and about 15 small statements start an executor. Removing half of that would leave about 75 s for the database, and
+by estimate a p99 of 4 s needs less than 70. The prototype, without any of those checks, had 0.9 to 3.5 s with the database to itself.
+
+| Considered | Why not |
+|---|---|
+| Skip the check of names if the session has made it since the push arrived | It widens the race with a new object of the same name from milliseconds to the push's time in the queue |
+| Compare the version of the code only at the end of a transaction | After each change of a function, one backlog per session would run twice |
+| One savepoint for several writes | A release of a subtransaction is 2% of a write's instructions, and an error would repeat the others |
