@@ -80,9 +80,18 @@ with its new write path and without these changes, other runs took 81 to 142 s. 
 
 ## One fsync for a write
 
-Not built. A write has four: the WAL's header, the commit, the WAL again, and the file. The last two move the write out of the WAL, where a damaged frame
-would drop it without an error, and `damaged_log_drops_saved_writes.py` requires that when `mutate` returns. The result could be shown after the commit and the response follow the copy.
-That needs a second step in each driver, and a frame that keeps the WAL from being empty.
+A write had four before it was shown: the WAL's header, the commit, the WAL again, and the file. The last two move the write out of the WAL, where a damaged frame
+would drop it without an error, and `damaged_log_drops_saved_writes.py` requires that when `mutate` returns.
+
+| Change | Fsyncs before the screen |
+|---|---|
+| `start_request` returns after the commit, and `finish_request` copies the WAL and responds | 4 became 2 |
+| After each copy, a transaction that changes nothing makes SQLite sync the header then | 2 became 1 |
+
+`mutate` still returns after four, so writes that wait for each other are no faster. `write_waits_for_four_fsyncs.py` stalls the second fsync, and expects the result.
+
+Rejected by reading: committing with `synchronous = OFF` and syncing the WAL once. The truncation is not synced, so a power loss could leave the old header
+over partly new frames, and the recovery would put old pages over the file. Making the copy background work would let a verdict precede the write's response.
 
 ## The raw file
 

@@ -1,6 +1,6 @@
-"""A request that fails because the disk starts to report errors at its second fsync has saved nothing, also after a crash.
+"""A request's reply says whether it is saved if the disk starts to report errors at its second fsync, also after a crash.
 
-The first fsync is that of the WAL's header, and the second that of the transaction. It needs `cc`.
+The first fsync is that of the transaction, and the second that of its copy out of the WAL. It needs `cc`.
 
 Control: the errors start at the first fsync.
 """
@@ -43,12 +43,12 @@ def check(cluster, has_trigger):
     mutation_id = device.send_request("mutate", mutation="add_quantity", args={"id": 2, "amount": 1})["mutation_id"]
     fault_path.touch()
     reply = device.try_request("discard_write", mutation_id=mutation_id)
-    assert not reply.get("ok"), reply
+    assert bool(reply.get("ok")) == has_trigger, reply
     device.stop()
     fault_path.unlink()
     device.start()
     device.wait_until_settled()
-    require_promise(not device.get_rejections(), "a discard_write that failed has discarded the write")
+    require_promise(bool(device.get_rejections()) == has_trigger, f"discard_write answered {reply}, and the reports are {device.get_rejections()}")
 
 
 run_reproducer(check)

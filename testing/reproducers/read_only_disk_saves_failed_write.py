@@ -15,9 +15,8 @@ FAULT_LIBRARY = """
 #include <unistd.h>
 static int has_failed;
 int fsync(int descriptor) {
-    static int call_count;
-    /* The first call is for the header of the WAL. */
-    if (access(FAULT_PATH, F_OK) == 0 && call_count++ > 0) return has_failed = 1, errno = EIO, -1;
+    /* The previous write has synced the header of the WAL, so the first call is for the commit. */
+    if (access(FAULT_PATH, F_OK) == 0) return has_failed = 1, errno = EIO, -1;
     return syscall(SYS_fsync, descriptor);
 }
 int fdatasync(int descriptor) { return fsync(descriptor); }

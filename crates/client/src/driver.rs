@@ -144,9 +144,13 @@ impl Driver {
     }
 
     /// Whether an input or a request is unfinished. A `handle_*` method returns early if a result
-    /// stops being current while the device waits for its disk. Further requests are then queued.
+    /// stops being current while the device waits for its disk, or once a write is shown. Further requests are then queued.
     pub fn is_busy(&self) -> bool {
-        self.task.is_some() || !self.queued_requests.is_empty()
+        self.is_device_busy() || !self.queued_requests.is_empty()
+    }
+
+    fn is_device_busy(&self) -> bool {
+        self.device.as_ref().is_none_or(|device| device.has_unfinished_request())
     }
 
     /// For reading the device's state. It is `None` while the device runs.
@@ -177,8 +181,9 @@ impl Driver {
     }
 
     pub async fn handle_input(&mut self, Input(input): Input) {
-        while self.task.is_some() && !matches!(input, InputKind::Progress) {
+        while self.is_device_busy() && !matches!(input, InputKind::Progress) {
             self.wait_for_task().await;
+            self.finish_request().await;
         }
         match input {
             InputKind::Progress => self.run_queued_request().await,
@@ -276,10 +281,17 @@ impl Driver {
     }
 
     async fn run_queued_request(&mut self) {
-        if self.task.is_none()
-            && let Some(request) = self.queued_requests.pop_front()
-        {
-            self.run_device(|device, now| device.handle_request(request, now)).await;
+        if self.is_device_busy() {
+            self.finish_request().await;
+        } else if let Some(request) = self.queued_requests.pop_front() {
+            let handle = if self.is_light { Device::handle_request } else { Device::start_request };
+            self.run_device(move |device, now| handle(device, request, now)).await;
+        }
+    }
+
+    async fn finish_request(&mut self) {
+        if self.device.as_ref().is_some_and(|device| device.has_unfinished_request()) {
+            self.run_device(|device, _| device.finish_request()).await;
         }
     }
 

@@ -72,6 +72,8 @@ pub struct Device {
 
     /// The first one waits for the catalog, and the others keep their order behind it.
     waiting_requests: VecDeque<Request>,
+    /// That of a write which is shown and still in the WAL.
+    write_response: Option<crate::Response>,
     outputs: VecDeque<Output>,
 }
 
@@ -185,6 +187,7 @@ impl Device {
             last_error: None,
             shown_connection_status: None,
             waiting_requests: VecDeque::new(),
+            write_response: None,
             outputs: VecDeque::new(),
         };
         device.resume_erasure(state.access.is_signed_out)?;

@@ -41,27 +41,66 @@ impl Device {
         self.run_waiting_requests();
     }
 
-    pub(super) fn run_waiting_requests(&mut self) {
-        while self.get_request_deadline().is_none_or(|deadline| deadline <= self.now.monotonic) {
-            let Some(request) = self.waiting_requests.pop_front() else { return };
-            let is_subscribe = matches!(request, Request::Subscribe { .. });
-            let is_write = matches!(request, Request::Mutate { .. });
-            let mut response = self.run_request(request);
-            if let Err(error @ Error::Store(_)) = &response
-                && self.writes.queue.overwrite_failed_commit().is_err()
-                && is_write
-                && error.is_fsync_failure()
-            {
-                response = Err(Error::WriteOutcomeUnknown);
-            }
-            if !is_subscribe {
-                self.publish_changes();
-            }
-            self.outputs.push_back(Output::Response(response));
-            if is_subscribe {
-                self.publish_changes();
-            }
+    /// Like [`Self::handle_request`], but returns as soon as a write is durable and shown, after one
+    /// fsync. If [`Self::has_unfinished_request`], the next input must be [`Self::finish_request`].
+    pub fn start_request(&mut self, request: Request, now: Time) {
+        if !self.waiting_requests.is_empty() {
+            return self.handle_request(request, now);
         }
+        self.set_time(now);
+        self.waiting_requests.push_back(request);
+        self.run_next_request();
+        self.writes.queue.prepares_log |= self.has_unfinished_request();
+    }
+
+    pub fn has_unfinished_request(&self) -> bool {
+        self.write_response.is_some()
+    }
+
+    /// Makes the shown write survive damage to the WAL too, and outputs its response.
+    pub fn finish_request(&mut self) {
+        if let Some(response) = self.write_response.take() {
+            self.flush_write();
+            self.outputs.push_back(Output::Response(Ok(response)));
+        }
+    }
+
+    pub(super) fn run_waiting_requests(&mut self) {
+        while self.run_next_request() {
+            self.finish_request();
+        }
+    }
+
+    /// Returns false if no request can run.
+    fn run_next_request(&mut self) -> bool {
+        if self.get_request_deadline().is_some_and(|deadline| deadline > self.now.monotonic) {
+            return false;
+        }
+        let Some(request) = self.waiting_requests.pop_front() else { return false };
+        let is_subscribe = matches!(request, Request::Subscribe { .. });
+        let is_write = matches!(request, Request::Mutate { .. });
+        let last_id = self.writes.get_last_id();
+        let mut response = self.run_request(request);
+        if let Err(error @ Error::Store(_)) = &response
+            && self.writes.queue.overwrite_failed_commit().is_err()
+            && is_write
+            && error.is_fsync_failure()
+        {
+            response = Err(Error::WriteOutcomeUnknown);
+        }
+        if !is_subscribe {
+            self.publish_changes();
+        }
+        match response {
+            Ok(response) if self.writes.get_last_id() > last_id => {
+                self.write_response = Some(response)
+            }
+            response => self.outputs.push_back(Output::Response(response)),
+        }
+        if is_subscribe {
+            self.publish_changes();
+        }
+        true
     }
 
     /// Until when the first request waits for the catalog.

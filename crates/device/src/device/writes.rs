@@ -60,9 +60,6 @@ impl Device {
         let StreamCursor { stream_id, sequence } = cursor?.ok_or(Error::StoreFull)?;
         self.attachments.has_unsaved_write = false;
         self.update_queries(|queries, _| queries.show_write(mutation, &images));
-        // The write is saved even if it must stay in the WAL.
-        let truncate_log = |device: &mut Self| device.writes.queue.truncate_log();
-        let _ = self.repeat_while_full(truncate_log, Queries::free_write_space);
         self.emit_event(Event::WriteSaved(SavedWrite {
             mutation_id,
             stream_id,
@@ -71,6 +68,16 @@ impl Device {
             arguments,
         }));
         Ok(mutation_id)
+    }
+
+    /// Moves the saved write out of the WAL. It is saved even if it must stay there.
+    pub(super) fn flush_write(&mut self) {
+        let truncate_log = |device: &mut Self| device.writes.queue.truncate_log();
+        if truncate_log(self) == Err(Error::StoreFull) {
+            let _ = self.repeat_while_full(truncate_log, Queries::free_write_space);
+            self.publish_changes();
+        }
+        self.writes.queue.prepare_log();
     }
 }
 

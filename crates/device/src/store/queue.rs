@@ -85,6 +85,8 @@ pub(crate) struct Queue {
     pub recent_tokens: RecentTokens,
     /// By the hash of each query that was open when the store was last used: the last verdict then.
     pub(super) interrupted_queries: HashMap<i64, MutationId>,
+    /// Set once a screen has waited for a write. Until then, preparing the WAL would only cost an fsync.
+    pub prepares_log: bool,
 }
 
 /// Whose store this is, and what remains to be done about a change of the claims.
@@ -176,7 +178,14 @@ impl Queue {
         };
         let (plans, recent_tokens) = Default::default();
         let interrupted_queries = HashMap::default();
-        let queue = Self { connection, plans, recent_tokens, size_max, interrupted_queries };
+        let queue = Self {
+            connection,
+            plans,
+            recent_tokens,
+            size_max,
+            interrupted_queries,
+            prepares_log: false,
+        };
         queue.flush_log();
         Ok((queue, state))
     }
@@ -282,9 +291,14 @@ impl Queue {
     /// If only its fsync has failed, a transaction is whole in the WAL, and the recovery after a crash
     /// would commit it. The next one starts at the same offset, and so breaks its chain of checksums.
     pub fn overwrite_failed_commit(&self) -> Result<(), Error> {
-        let sql = format!("PRAGMA user_version = {}", FORMAT.migrations.len());
         // Otherwise the fsync of an empty WAL's header could fail before the frame is written.
-        let _ = self.connection.pragma_update(None, "synchronous", "OFF");
+        self.rewrite_version("OFF")
+    }
+
+    /// Appends one frame to the WAL, and changes nothing. `synchronous` is a value of that pragma.
+    pub(super) fn rewrite_version(&self, synchronous: &str) -> Result<(), Error> {
+        let sql = format!("PRAGMA user_version = {}", FORMAT.migrations.len());
+        let _ = self.connection.pragma_update(None, "synchronous", synchronous);
         let result = self.connection.execute_batch(&sql);
         // It reads no page, and is refused only inside a transaction, where the first one is too.
         let _ = self.connection.pragma_update(None, "synchronous", "FULL");

@@ -45,6 +45,15 @@ impl Queue {
     /// Moves the committed transactions into the file. If that fails, they are durable in the WAL.
     pub(super) fn flush_log(&self) {
         let _ = self.truncate_log();
+        self.prepare_log();
+    }
+
+    /// SQLite syncs the header of an empty WAL before its first frame. With `prepares_log`, a
+    /// transaction that changes nothing does that now, so that the next write waits for one fsync.
+    pub fn prepare_log(&self) {
+        if self.prepares_log {
+            let _ = self.rewrite_version("NORMAL");
+        }
     }
 
     /// A write appends to a few b-trees, so a light device reads little again.

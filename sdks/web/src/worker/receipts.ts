@@ -38,7 +38,8 @@ export class Receipts {
    */
   findMutationId(key: WriteKey, lastMutationId: number): number | undefined {
     this.mutationIds ??= this.readRecords(lastMutationId);
-    const isCovered = key.storeId === this.storeId && lastMutationId - key.baseId < RECORD_COUNT;
+    const isCovered =
+      key.storeId === this.storeId && lastMutationId - key.baseId < RECORD_COUNT - 1;
     return this.mutationIds.get(key.requestKey) ?? (isCovered ? 0 : undefined);
   }
 
