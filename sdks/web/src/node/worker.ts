@@ -71,7 +71,8 @@ try {
   const host: Host = {
     recovery: NO_RECOVERY,
     createChannel: (name) => new BroadcastChannel(name),
-    createDriver: (onInput) => new Driver(device, (url) => new Socket(url), onInput),
+    // Node.js runs up to 1,000 messages of a `MessageChannel` before it reads a socket.
+    createDriver: (onInput) => new Driver(device, (url) => new Socket(url), onInput, setImmediate),
     watchClient() {},
     close: () => process.exit(),
   };

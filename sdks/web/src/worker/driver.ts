@@ -6,21 +6,15 @@ export class Driver implements Socket {
   private readonly sockets = new Map<bigint, WebSocket>();
   private readonly delays = new ReconnectDelays();
   private timer: ReturnType<typeof setTimeout> | undefined;
-  /** Queues a task behind the frames and requests that have arrived. A timer would wait 4 ms. */
-  private readonly tasks = new MessageChannel();
   private isTimeoutQueued = false;
 
   constructor(
     private readonly device: WasmDevice,
     private readonly createSocket: (url: string) => WebSocket,
     private readonly onInput: () => void,
-  ) {
-    this.tasks.port2.onmessage = () => {
-      this.isTimeoutQueued = false;
-      device.handleTimeout();
-      onInput();
-    };
-  }
+    /** Runs a task after the frames and requests that have arrived. */
+    private readonly queueTask: (task: () => void) => void,
+  ) {}
 
   /** Must follow every input to the device. The deadline is due as long as it has work left. */
   performActions(): void {
@@ -72,7 +66,12 @@ export class Driver implements Socket {
   }
 
   private queueTimeout(): void {
-    if (!this.isTimeoutQueued) this.tasks.port1.postMessage(undefined);
+    if (this.isTimeoutQueued) return;
     this.isTimeoutQueued = true;
+    this.queueTask(() => {
+      this.isTimeoutQueued = false;
+      this.device.handleTimeout();
+      this.onInput();
+    });
   }
 }

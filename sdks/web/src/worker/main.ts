@@ -17,6 +17,14 @@ addEventListener('error', (event) => {
 });
 addEventListener('unhandledrejection', (event) => reportFailure(new Error(String(event.reason))));
 
+const tasks = new MessageChannel();
+
+/** The driver queues one task at a time. A timer would wait 4 ms. */
+function queueTask(task: () => void): void {
+  tasks.port2.onmessage = task;
+  tasks.port1.postMessage(undefined);
+}
+
 function reportFailure(error: unknown): void {
   postMessage(error instanceof Error ? { code: 'worker_failed', message: error.message } : error);
   close();
@@ -51,7 +59,8 @@ async function openStore(name: string) {
     const host: Host = {
       recovery,
       createChannel: (channelName) => new BroadcastChannel(channelName),
-      createDriver: (onInput) => new Driver(device, (url) => new WebSocket(url), onInput),
+      createDriver: (onInput) =>
+        new Driver(device, (url) => new WebSocket(url), onInput, queueTask),
       watchClient: (clientId, onEnd) =>
         void navigator.locks.request(getClientLockName(clientId), onEnd),
       close: () => close(),

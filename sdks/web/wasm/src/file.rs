@@ -10,6 +10,8 @@ use wasm_bindgen::JsValue;
 use web_sys::{FileSystemReadWriteOptions, FileSystemSyncAccessHandle};
 
 const BUFFERED_SIZE_MAX: usize = 512 << 10;
+/// A download's WAL is copied into its database before it has this size.
+const CACHED_SIZE_MAX: usize = 2 << 20;
 /// Firefox throws the second from `truncate`.
 const FULL_DISK_ERROR_NAMES: [&str; 2] = ["QuotaExceededError", "NS_ERROR_FILE_NO_DEVICE_SPACE"];
 
@@ -20,23 +22,32 @@ const FULL_DISK_ERROR_NAMES: [&str; 2] = ["QuotaExceededError", "NS_ERROR_FILE_N
 pub struct File {
     handle: Handle,
     /// It is below `writes`, so that combined writes are encrypted together.
-    pub cipher: Option<FileCipher>,
+    cipher: Option<FileCipher>,
     is_buffered: bool,
     /// By offset.
     writes: BTreeMap<u64, Vec<u8>>,
     buffered_size: usize,
+    /// The plaintext of the first bytes of `handle`, so that copying a WAL needs no decryption.
+    cache: Option<Vec<u8>>,
 }
 
 impl File {
     /// If `is_buffered`, a transaction whose commit failed can still reach the disk later.
-    pub fn new(handle: FileSystemSyncAccessHandle, is_buffered: bool) -> Self {
+    pub fn new(handle: FileSystemSyncAccessHandle, is_buffered: bool, is_cached: bool) -> Self {
         Self {
             handle: Handle(handle),
             cipher: None,
             is_buffered,
             writes: BTreeMap::new(),
             buffered_size: 0,
+            cache: is_cached.then(Vec::new),
         }
+    }
+
+    /// The buffer must be empty. What was written until now, by a conversion, is ciphertext.
+    pub fn set_cipher(&mut self, cipher: Option<FileCipher>) {
+        self.cipher = cipher;
+        self.cache.iter_mut().for_each(Vec::clear);
     }
 
     pub fn get_size(&self) -> VfsResult<u64> {
@@ -46,10 +57,18 @@ impl File {
 
     /// Returns the number of bytes read, which is smaller than `bytes` only at the end of the file.
     pub fn read(&self, bytes: &mut [u8], offset: u64) -> VfsResult<usize> {
-        let count = match &self.cipher {
-            Some(cipher) => cipher.read_at(&self.handle, bytes, offset),
-            None => self.handle.read_at(bytes, offset),
-        }?;
+        let cached = self
+            .cache
+            .as_ref()
+            .and_then(|cache| cache.get(usize::try_from(offset).ok()?..)?.get(..bytes.len()));
+        let count = match (cached, &self.cipher) {
+            (Some(cached), _) => {
+                bytes.copy_from_slice(cached);
+                bytes.len()
+            }
+            (None, Some(cipher)) => cipher.read_at(&self.handle, bytes, offset)?,
+            (None, None) => self.handle.read_at(bytes, offset)?,
+        };
         bytes[count..].fill(0);
         let end = offset + bytes.len() as u64;
         for (&write_offset, written) in self.find_writes(offset..end) {
@@ -76,20 +95,28 @@ impl File {
 
     pub fn write_buffer(&mut self) -> VfsResult<()> {
         let mut combined = Vec::with_capacity(self.buffered_size);
-        for (offset, bytes) in &self.writes {
+        let writes = std::mem::take(&mut self.writes);
+        let result = writes.iter().try_for_each(|(offset, bytes)| {
             combined.extend_from_slice(bytes);
             let end = offset + bytes.len() as u64;
-            if !self.writes.contains_key(&end) {
+            if !writes.contains_key(&end) {
                 self.write_to_handle(&combined, end - combined.len() as u64)?;
                 combined.clear();
             }
+            Ok(())
+        });
+        if result.is_err() {
+            self.writes = writes;
+            return result;
         }
-        self.writes.clear();
         self.buffered_size = 0;
         Ok(())
     }
 
     pub fn truncate(&mut self, size: u64) -> VfsResult<()> {
+        self.cache
+            .iter_mut()
+            .for_each(|cache| cache.truncate(size.min(CACHED_SIZE_MAX as u64) as usize));
         let stored_size = if self.cipher.is_some() { FileCipher::round_size(size) } else { size };
         let result = self.handle.0.truncate_with_f64(stored_size as f64);
         result.map_err(convert_error(VfsErrorCode::IoTruncate))?;
@@ -114,11 +141,21 @@ impl File {
         self.writes.last_key_value().map_or(0, |(offset, bytes)| offset + bytes.len() as u64)
     }
 
-    fn write_to_handle(&self, bytes: &[u8], offset: u64) -> VfsResult<()> {
-        match &self.cipher {
+    fn write_to_handle(&mut self, bytes: &[u8], offset: u64) -> VfsResult<()> {
+        let result = match &self.cipher {
             Some(cipher) => cipher.write_at(&self.handle, bytes, offset),
             None => self.handle.write_at(bytes, offset),
+        };
+        if let Some(cache) = self.cache.as_mut().filter(|cache| offset <= cache.len() as u64) {
+            let range = offset as usize..offset as usize + bytes.len();
+            if result.is_ok() && range.end <= CACHED_SIZE_MAX {
+                cache.resize(cache.len().max(range.end), 0);
+                cache[range].copy_from_slice(bytes);
+            } else {
+                cache.truncate(range.start);
+            }
         }
+        result
     }
 }
 

@@ -18,6 +18,7 @@ use crate::file::File;
 
 /// The device's confirmed data. A failed write to its queue must stay failed, so that is unbuffered.
 const BUFFERED_PREFIX: &str = "store-confirmed";
+const CACHED_NAME: &str = "store-confirmed-wal";
 
 /// Proves that OPFS is SQLite's default VFS. Until then the default is in memory.
 ///
@@ -36,7 +37,7 @@ impl FileSystem {
     ) -> Result<FileSystem, JsError> {
         std::panic::set_hook(Box::new(|info| wasm_bindgen::throw_str(&info.to_string())));
         let files = names.into_iter().zip(handles).map(|(name, handle)| {
-            let file = File::new(handle, name.starts_with(BUFFERED_PREFIX));
+            let file = File::new(handle, name.starts_with(BUFFERED_PREFIX), name == CACHED_NAME);
             (name, Rc::new(RefCell::new(file)))
         });
         let file_system = Self(files.collect());
@@ -63,7 +64,7 @@ impl FileSystem {
         convert_store(self, key.as_ref(), previous_key.as_ref())?;
         for (index, suffix) in ENCRYPTED_SUFFIXES.into_iter().enumerate() {
             self.update_file(suffix, |file| {
-                file.cipher = key.as_ref().map(|own| own.create_cipher(index));
+                file.set_cipher(key.as_ref().map(|own| own.create_cipher(index)));
                 Ok(())
             })?;
         }
