@@ -64,8 +64,13 @@ makes a write every 0.7 s. These runs had the dev profile, on a machine whose lo
 | All photos, 1,241 s, 1,217 writes | 314 ms, 696 ms | 307 ms, about 2 s | 96.7% |
 | 200 s, 197 writes | 226 ms, 1,725 ms | 306 ms, 723 ms | 98.5% |
 | Three of 100 s at once | 340 to 388 ms, 755 ms | 315 to 325 ms, about 3 s | 90.8 to 92.4% |
+| Two of 1,200 s at once, with all files in tmpfs | 95 ms, 101 ms | 331 and 336 ms, 473 and 479 ms | 99.2% |
+| 400 s in tmpfs | 98 ms, 111 ms | 310 ms, 424 ms | 99.0% |
+| The same 400 s on the disk, beside builds | 109 ms, 124 ms | 352 ms, 1,863 ms | 96.8% |
+| 300 s on that disk | 124 ms, 169 ms | 362 ms, 1,543 ms | 97.4% |
 
-The maxima above 1 s were not traced. One occurred without uploads, so they may be stalls of the machine.
+The maxima above 1 s come with the shared disk, and not with the link or the uploads. In tmpfs none of 2,700 writes took 0.5 s. During the last run, an unrelated
+process timed four fsyncs of 4 kB: 12 ms at the median, and up to 1.0 s. A confirmed write waits for about ten. The 240 ms that uploads add are the window's queue.
 
 ## Not done
 

@@ -90,6 +90,10 @@ would drop it without an error, and `damaged_log_drops_saved_writes.py` requires
 
 `mutate` still returns after four, so writes that wait for each other are no faster. `write_waits_for_four_fsyncs.py` stalls the second fsync, and expects the result.
 
+**Built and removed for WebAssembly.** The hub posted the result before the copy. A page's code after `await mutate` then no longer ran in the task that drew the write.
+In one run at a load of 170, the Wicklow app's test opened the next job in between, and the app's late navigation left it. A form that is cleared after a write has the
+same race, in every application that was written for 0.3.0. Responding early too would leave a saved write only in the WAL. So a browser and Node.js still show a write after four.
+
 Rejected by reading: committing with `synchronous = OFF` and syncing the WAL once. The truncation is not synced, so a power loss could leave the old header
 over partly new frames, and the recovery would put old pages over the file. Making the copy background work would let a verdict precede the write's response.
 

@@ -35,9 +35,23 @@ ordinary damage. An opening without a key, after the key file is lost, deletes t
 - The crate `xts-mode` calls AES once per block. It encrypted 20 MB in 168 ms, and one call per page takes 12 ms. With the crate, a key made a million
   rows take 3.3 times as long natively and 8 times in Chromium, on a loaded machine. Now it is 1.2 and 3 times. The crate remains as the tests' reference.
 
+## WebAssembly
+
+Its AES is in software, at 80 MB/s. `opt-level = 3` and `+simd128` changed that by less than the noise, AES-128 gave 110 MB/s and ChaCha12 270. WebCrypto is asynchronous, so
+a VFS cannot call it. That left the bytes: a set of 30 MB passed 213 MB through the cipher before it was current in Node.js.
+
+| Change | Through the cipher | CPU without a key | With one |
+|---|---|---|---|
+| Before | 213 MB | 1.57 to 1.76 s | 4.2 to 5.0 s |
+| Node.js queues background work with `setImmediate` | 114 MB | 1.13 to 1.27 s | 2.6 to 3.0 s |
+| The first 2 MB of the WAL are cached as plaintext | 77 MB, by subtraction | 1.02 to 1.14 s | 2.2 to 2.3 s |
+
+These are three downloads of a million rows each, with and without a key in turn, at a load of 70. The builds did not alternate.
+**Wrong guess:** that it was all the cipher. Node.js runs up to 1,000 messages of a `MessageChannel` before it reads a socket, so the set's confirmation waited for its index and its parity.
+
 ## Not done
 
-- WebAssembly's AES is in software, and a key triples a download's time there.
+- A key still doubles a download's time in WebAssembly, where each page is encrypted for the WAL and again for the file. Node.js could use OpenSSL's AES.
 - Kotlin was timed only with `xts-mode`, on a loaded machine: 14.8 and 14.4 ms per write, and 1.6 and 3.8 s per million rows.
 - The deterministic simulation, the full-disk reproducers and the fleet run without a key.
 - A conversion reports no progress, and does not release the reserve on a full native disk.

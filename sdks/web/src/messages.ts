@@ -68,7 +68,7 @@ export type Operation =
 export interface WriteKey {
   readonly requestKey: string;
   readonly storeId: string;
-  /** The last write that this owner reported. If it saved the request, the id is at least that. */
+  /** The last write that this owner reported. If it saved the request, the id is greater. */
   readonly baseId: number;
 }
 

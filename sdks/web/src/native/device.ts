@@ -87,9 +87,7 @@ export class NativeDevice implements HubDevice {
   getStoreId = () => this.header.storeId!;
   getConfirmations = () => JSON.stringify(this.header.confirmations);
 
-  // The module has its own timer, and finishes requests and frees disk space itself.
-  hasUnfinishedRequest = () => false;
-  finishRequest(): void {}
+  // The module has its own timer, and frees disk space itself.
   getDeadline = () => Infinity;
   handleTimeout(): void {}
   freeDiskSpace = () => false;

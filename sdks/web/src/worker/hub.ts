@@ -50,8 +50,6 @@ export interface Host {
 export type HubDevice = Pick<
   WasmDevice,
   | 'handleRequest'
-  | 'hasUnfinishedRequest'
-  | 'finishRequest'
   | 'addAttachment'
   | 'takeOutputs'
   | 'takeBytes'
@@ -208,18 +206,19 @@ export class Hub {
       const request = this.activeRequest;
       this.startRequest(request);
       this.takeOutputs();
-      if (this.device.hasUnfinishedRequest()) {
-        // The tabs draw the write during its further flushes. Several writes are drawn together.
-        if (this.queue.length === 0) this.postOutputs();
-        this.device.finishRequest();
-        this.takeOutputs();
-      }
       if (request.isRestoration && request.operation.op === 'subscribe')
         this.restoreResult(request);
     }
     this.driver.performActions();
     this.takeOutputs();
-    this.postOutputs();
+    this.updateStatus(0);
+    this.updateConfirmations();
+    const { outputs, changedState: state } = this;
+    if (outputs.length > 0 || Object.keys(state).length > 0) {
+      [this.outputs, this.changedState] = [[], {}];
+      const { ownerId } = this.options;
+      this.postMessage({ type: 'outputs', ownerId, sentAtMs: Date.now(), outputs, state });
+    }
     if (this.device.takeSpaceShortage() && this.recovery.isAllowed() && !this.isRecoveryDue) {
       this.recovery.fileName = 'store-confirmed';
       this.isRecoveryDue = true;
@@ -231,17 +230,6 @@ export class Hub {
       const targets = [...this.subscriptions.values()].flatMap((own) => [...own]);
       this.recovery.queries = [...new Map(targets).values()];
       this.recovery.start();
-    }
-  }
-
-  private postOutputs(): void {
-    this.updateStatus(0);
-    this.updateConfirmations();
-    const { outputs, changedState: state } = this;
-    if (outputs.length > 0 || Object.keys(state).length > 0) {
-      [this.outputs, this.changedState] = [[], {}];
-      const { ownerId } = this.options;
-      this.postMessage({ type: 'outputs', ownerId, sentAtMs: Date.now(), outputs, state });
     }
   }
 

@@ -38,8 +38,7 @@ export class Receipts {
    */
   findMutationId(key: WriteKey, lastMutationId: number): number | undefined {
     this.mutationIds ??= this.readRecords(lastMutationId);
-    const isCovered =
-      key.storeId === this.storeId && lastMutationId - key.baseId < RECORD_COUNT - 1;
+    const isCovered = key.storeId === this.storeId && lastMutationId - key.baseId < RECORD_COUNT;
     return this.mutationIds.get(key.requestKey) ?? (isCovered ? 0 : undefined);
   }
 

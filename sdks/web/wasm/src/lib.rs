@@ -86,20 +86,9 @@ impl WasmDevice {
     #[wasm_bindgen(js_name = handleRequest)]
     pub fn handle_request(&mut self, request: &str) {
         match self.adapter.json.parse_request(request.as_bytes()) {
-            Ok(request) => self.device.start_request(request, get_time()),
+            Ok(request) => self.device.handle_request(request, get_time()),
             Err(refusal) => self.refusals.push(refusal),
         }
-    }
-
-    /// If so, a write is shown, and `finishRequest` must be the next input.
-    #[wasm_bindgen(js_name = hasUnfinishedRequest)]
-    pub fn has_unfinished_request(&self) -> bool {
-        self.device.has_unfinished_request()
-    }
-
-    #[wasm_bindgen(js_name = finishRequest)]
-    pub fn finish_request(&mut self) {
-        self.device.finish_request();
     }
 
     /// The request `add_attachment`, with bytes in place of their base64.
