@@ -35,7 +35,7 @@ use crate::sets::{SetStorage, Sets};
 use crate::shards::Shards;
 use crate::{Config, Limits, ServerError};
 
-const STREAM_LOST: &str = "the node is not following the change stream";
+pub(crate) const STREAM_LOST: &str = "the node is not following the change stream";
 const STREAM_SLOW: &str = "the node receives the change stream more slowly than other nodes";
 const REVOCATIONS_UNKNOWN: &str = "the node cannot read the revocations";
 /// How long a node serves without having read the revocations. It exceeds a statement's timeout.
@@ -146,7 +146,7 @@ impl Node {
             receipt_key: ArcSwap::default(),
             has_declared_restore: false.into(),
             earlier_rejections: EarlierRejections::new(&data_directory),
-            router: Router::new(url.clone()).into(),
+            router: Router::new(url.clone(), std::time::Instant::now()).into(),
             shards: routing.shard_claim.is_some().then(create_shards),
             device_records: Mutex::default(),
             transfers: Default::default(),

@@ -133,8 +133,7 @@ impl<'a> Registry<'a> {
         let subscription_counts = self.subscription_counts.clone();
         register_node(self.node, &NodeStatus { subscription_counts, ..self.node.get_status() })
             .await?;
-        let urls = read_ready_urls(&self.node.control).await?;
-        lock(&self.node.router).set_ready_urls(urls, Instant::now().into_std());
+        peers::update_router(self.node).await?;
         // After a restore, the last mark tells the backup's rows from later ones.
         self.node.control.query("SELECT muster.mark_clock()", &[]).await.map(drop)
     }

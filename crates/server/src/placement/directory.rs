@@ -97,6 +97,11 @@ impl Directory {
         subject.seen_at = now;
     }
 
+    /// Whether this node has served the subject or prefetched its views.
+    pub fn has_partition(&self, profile: &Profile) -> bool {
+        self.subjects.get(&profile.subject_hash).is_some_and(|own| own.assignment.is_some())
+    }
+
     /// A subject keeps its partition, because its views are there.
     pub fn assign_partition(&mut self, profile: &Profile, role: Role, now: Instant) -> usize {
         self.record_subject(profile, now);

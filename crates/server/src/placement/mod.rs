@@ -22,7 +22,7 @@ pub(crate) use router::{Route, Router};
 pub(crate) use updates::update_routes;
 
 use self::profile::hash_claim_name;
-use self::router::Estimate;
+use self::router::{Arrival, Estimate};
 use crate::auth::Token;
 use crate::connections::session::lock;
 use crate::error::{Refusal, create_error};
@@ -49,8 +49,7 @@ impl Node {
         configured.or_else(|| lock(&self.directory).find_placement_claim())
     }
 
-    /// Returns the route for the device's next connections. Only a device without stored results is
-    /// redirected: its first download dwarfs the round trips, and a storm has few such devices.
+    /// Returns the route for the device's next connections, or redirects it to its first node.
     pub fn route_device(
         &self,
         profile: &Profile,
@@ -61,11 +60,16 @@ impl Node {
         lock(&self.directory).record_subject(profile, now);
         let is_reliable = self.config.routing.affinity_claim.is_some()
             || lock(&self.directory).get_subject_count() >= SAMPLE_SIZE_MIN;
+        let arrival = match lock(&self.directory).has_partition(profile) {
+            _ if is_new => Arrival::NewDevice,
+            true => Arrival::WithViews,
+            false => Arrival::WithoutViews,
+        };
         let estimate = Estimate { claim: self.find_placement_claim(), is_reliable };
         let mut router = lock(&self.router);
         router.set_estimate(estimate);
         let route = router.get_route(profile);
-        if is_new && route.urls[0] != self.url && router.record_redirect(device_id, now) {
+        if router.record_redirect(&route, device_id, arrival, now) {
             return Err(create_redirect(route.urls));
         }
         Ok(route)

@@ -16,6 +16,8 @@ const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A device that returns within this time cannot reach the node that it was sent to.
 const REDIRECT_MEMORY: Duration = Duration::from_secs(60);
 const REDIRECTED_COUNT_MAX: usize = 100_000;
+/// After a restart of all nodes, the devices return within this time, each to the first node that answers.
+const START_DURATION: Duration = Duration::from_secs(10);
 
 /// What a node has concluded from the subjects that it has seen. The census overrides it.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -33,8 +35,19 @@ pub(crate) struct Route {
     pub holder_urls: Vec<String>,
 }
 
+/// What it costs to serve a device on a node other than its first.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Arrival {
+    /// It has no stored results, so its first download dwarfs the round trips of a redirect.
+    NewDevice,
+    /// This node would hydrate the views that the first node prefetches too.
+    WithoutViews,
+    WithViews,
+}
+
 pub(crate) struct Router {
     own_url: String,
+    started_at: Instant,
     /// When each node was last ready.
     members: BTreeMap<String, Instant>,
     ready_urls: Vec<String>,
@@ -47,8 +60,9 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub fn new(own_url: String) -> Self {
+    pub fn new(own_url: String, now: Instant) -> Self {
         Self {
+            started_at: now,
             members: BTreeMap::new(),
             ready_urls: Vec::new(),
             estimate: Estimate::default(),
@@ -58,6 +72,10 @@ impl Router {
             version: 0,
             own_url,
         }
+    }
+
+    pub fn is_starting(&self, now: Instant) -> bool {
+        now < self.started_at + START_DURATION
     }
 
     pub fn set_ready_urls(&mut self, mut urls: Vec<String>, now: Instant) {
@@ -109,9 +127,24 @@ impl Router {
         Route { urls: urls.into_iter().take(URL_COUNT_MAX).cloned().collect(), holder_urls }
     }
 
-    /// Returns false if the device has been redirected recently, and must be served here.
-    pub fn record_redirect(&mut self, device_id: DeviceId, now: Instant) -> bool {
-        self.redirected_at.len() < REDIRECTED_COUNT_MAX
+    /// Returns whether the device must go to the first node of `route`, which it is told only once.
+    ///
+    /// Later than the node's start, a device with stored results has come because its first node has failed.
+    pub fn record_redirect(
+        &mut self,
+        route: &Route,
+        device_id: DeviceId,
+        arrival: Arrival,
+        now: Instant,
+    ) -> bool {
+        let is_worthwhile = match arrival {
+            Arrival::NewDevice => true,
+            Arrival::WithoutViews => self.is_starting(now),
+            Arrival::WithViews => false,
+        };
+        is_worthwhile
+            && route.urls[0] != self.own_url
+            && self.redirected_at.len() < REDIRECTED_COUNT_MAX
             && self.redirected_at.insert(device_id, now).is_none()
     }
 }
@@ -122,7 +155,7 @@ mod tests {
     use crate::placement::tests::{create_group, create_profile};
 
     fn create_router(own_url: &str, now: Instant) -> Router {
-        let mut router = Router::new(own_url.to_owned());
+        let mut router = Router::new(own_url.to_owned(), now);
         router.set_ready_urls(["a", "b", "c"].map(String::from).into(), now);
         let keys = (0..30).map(|depot| (create_group("depot", depot).key, 50));
         router.set_census(Census::new(Some(create_group("depot", 0).claim), keys));
@@ -150,9 +183,20 @@ mod tests {
     }
 
     #[test]
-    fn device_is_redirected_once() {
-        let (now, device_id) = (Instant::now(), DeviceId([1; 16]));
-        let mut router = create_router("a", now);
-        assert!(router.record_redirect(device_id, now) && !router.record_redirect(device_id, now));
+    fn device_is_redirected_once_if_it_is_new_or_a_starting_node_lacks_its_views() {
+        let (start_time, device_id) = (Instant::now(), DeviceId([1; 16]));
+        let route = create_router("a", start_time).get_route(&create_profile(1, 1));
+        for (node_index, arrival, age, expected) in [
+            (1, Arrival::NewDevice, START_DURATION, true),
+            (1, Arrival::WithoutViews, Duration::ZERO, true),
+            (1, Arrival::WithoutViews, START_DURATION, false),
+            (1, Arrival::WithViews, Duration::ZERO, false),
+            (0, Arrival::NewDevice, Duration::ZERO, false),
+        ] {
+            let mut router = create_router(&route.urls[node_index], start_time);
+            let results = [(); 2]
+                .map(|()| router.record_redirect(&route, device_id, arrival, start_time + age));
+            assert_eq!(results, [expected, false], "node {node_index}, {arrival:?}, {age:?}");
+        }
     }
 }

@@ -1,14 +1,15 @@
-//! What a node concludes from the other nodes: its part of the database's connections, and whether
-//! its devices would be better off elsewhere.
+//! What a node concludes from the other nodes: its part of the database's connections, and where
+//! its devices would be better off.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use muster_postgres::ShardSize;
 use tokio_postgres::types::Type;
 
 use crate::ServerError;
-use crate::node::Node;
+use crate::connections::session::lock;
+use crate::node::{Node, STREAM_LOST};
 
 /// With this lag the node stops serving. It exceeds the time to leave a slow relay.
 const SLOW_LAG: Duration = Duration::from_millis(2500);
@@ -34,5 +35,15 @@ pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
         false => statistics.stream_lag >= SLOW_LAG && statistics.is_stream_source_slow,
     };
     node.is_behind_peers.store(is_slow && row.get::<_, bool>(2), Ordering::Relaxed);
+    Ok(())
+}
+
+/// Nodes that start together count on each other before they follow the change stream. Otherwise the
+/// first to be ready would place every device on itself.
+pub(super) async fn update_router(node: &Node) -> Result<(), ServerError> {
+    let sql = "SELECT url FROM muster.live_nodes WHERE is_ready OR status ->> 'problem' = $1";
+    let problem = lock(&node.router).is_starting(Instant::now()).then_some(STREAM_LOST);
+    let rows = node.control.query(sql, &[(&problem, Type::TEXT)]).await?;
+    lock(&node.router).set_ready_urls(rows.iter().map(|row| row.get(0)).collect(), Instant::now());
     Ok(())
 }
