@@ -9,6 +9,7 @@ use muster_stream::{FetchLimits, FetchRequest, Lane, Owner, SliceRequest};
 
 use crate::admission::QUEUEING_DELAY_MAX;
 use crate::encoder::{FetchEncoder, SliceEncoder};
+use crate::hydrations::HydrationGuard;
 use crate::ids::ViewId;
 use crate::options::EngineOptions;
 use crate::registry::Registry;
@@ -18,12 +19,17 @@ use crate::scheduler::{Priority, QueuedSlice};
 use crate::slice::SliceState;
 
 const RETRY_LANES: [Lane; 2] = [Lane::Retry, Lane::Slow];
+/// An engine's hydrating fetches while the node's fill its connections. A further one would only wait
+/// for a connection, and its slices would miss a larger batch (journal/failure-at-peak.md).
+const OWN_HYDRATION_COUNT: usize = 2;
 
 struct RunningBatch {
     batch: QueuedBatch,
     encoder: FetchEncoder,
     owner: Owner,
     started_at: Duration,
+    /// Present for the first attempt of a hydration.
+    hydration: Option<HydrationGuard>,
 }
 
 pub(crate) struct Dispatcher {
@@ -167,6 +173,20 @@ impl Dispatcher {
         }
     }
 
+    fn is_node_saturated(&self) -> bool {
+        self.options.hydration_counter.get_count() >= self.options.fetch_count_max
+    }
+
+    /// From when another hydrating fetch may start, unless one ends earlier. Slow ones delay no others.
+    fn get_hydration_time(&self) -> Duration {
+        if !self.is_node_saturated() {
+            return Duration::ZERO;
+        }
+        let fetches = self.in_flight.values().rev().flatten();
+        let fetch = fetches.filter(|own| own.hydration.is_some()).nth(OWN_HYDRATION_COUNT - 1);
+        fetch.map_or(Duration::ZERO, |own| own.started_at + QUEUEING_DELAY_MAX)
+    }
+
     fn iter_first_attempts(&self) -> impl Iterator<Item = &QueuedBatch> {
         self.iter_batches().filter(|batch| !RETRY_LANES.contains(&batch.lane))
     }
@@ -196,8 +216,8 @@ impl Dispatcher {
 
     /// When the next batch can start, if there is one and a free slot for it.
     pub fn get_deadline(&self, registry: &Registry) -> Option<Duration> {
-        let is_queued = !registry.scheduler.is_empty();
-        let deadline = is_queued.then_some(Duration::ZERO).or(self.blocked_tables.get_deadline());
+        let batch_time = (!registry.scheduler.is_empty()).then(|| self.get_hydration_time());
+        let deadline = batch_time.into_iter().chain(self.blocked_tables.get_deadline()).min();
         let is_due = self.find_due_retry_queue().is_some() || self.has_due_update(registry);
         is_due.then_some(Duration::ZERO).or(deadline.filter(|_| self.has_slot(Lane::Shared)))
     }
@@ -235,8 +255,9 @@ impl Dispatcher {
             return Some(batch);
         }
         let busy_routes = self.list_busy_routes();
-        while has_slot || self.has_due_update(registry) {
-            let priority_max = if has_slot { Priority::Prefetch } else { Priority::Update };
+        let can_hydrate = has_slot && self.get_hydration_time() <= registry.now;
+        while can_hydrate || self.has_due_update(registry) {
+            let priority_max = if can_hydrate { Priority::Prefetch } else { Priority::Update };
             let is_below_share = self.is_background_below_share();
             let (key, slices) =
                 registry.scheduler.pop_batch(priority_max, &busy_routes, is_below_share)?;
@@ -257,14 +278,12 @@ impl Dispatcher {
             < self.options.fetch_count_max.div_ceil(4)
     }
 
-    /// The routes that have more than half of the slots.
+    /// The routes that have more than half of the slots, or any while the engine has few.
     fn list_busy_routes(&self) -> Vec<usize> {
+        let count_max = if self.is_node_saturated() { 0 } else { self.options.fetch_count_max / 2 };
         let routes = self.iter_batches().map(|batch| batch.key.route);
         let count_fetches = |route: usize| routes.clone().filter(|other| *other == route).count();
-        routes
-            .clone()
-            .filter(|&route| count_fetches(route) > self.options.fetch_count_max / 2)
-            .collect()
+        routes.clone().filter(|&route| count_fetches(route) > count_max).collect()
     }
 
     fn create_request(
@@ -301,6 +320,7 @@ impl Dispatcher {
             window_row_count: key.row_count,
             parameters: anchors.map(|slice| slice.parameters.clone()).collect(),
         };
+        let is_hydration = key.priority != Priority::Update && !RETRY_LANES.contains(&batch.lane);
         Some(FetchRequest {
             plan: program.plan.clone(),
             source,
@@ -319,6 +339,7 @@ impl Dispatcher {
                 encoder: FetchEncoder(Some(encoder.into())),
                 owner: registry.get_owner(first_view),
                 started_at: registry.now,
+                hydration: is_hydration.then(|| self.options.hydration_counter.add_fetch()),
             })),
         })
     }
