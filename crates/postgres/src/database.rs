@@ -35,7 +35,7 @@ pub struct Statistics {
     /// unreleased one if that is more.
     pub stream_lag: Duration,
     /// Whether this node's source of the stream causes that lag, so that another node may have less.
-    pub is_stream_source_slow: bool,
+    pub is_link_slow: bool,
     pub queued_mutation_count: usize,
     /// How often a push has had to wait for its turn because the stream lagged.
     pub throttled_push_count: u64,
@@ -290,7 +290,7 @@ impl Database {
     pub fn get_statistics(&self) -> Statistics {
         Statistics {
             stream_lag: self.inner.stream.get_handle().get_release_lag(),
-            is_stream_source_slow: self.inner.stream.get_handle().is_source_slow(),
+            is_link_slow: self.inner.stream.get_handle().is_link_slow(),
             queued_mutation_count: self.inner.pusher.get_queued_mutation_count(),
             throttled_push_count: self.inner.pusher.get_throttled_push_count(),
         }

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use tokio_postgres::types::{Json, Type};
 
 use self::files::{read_json_file, write_json_file};
+pub(crate) use self::peers::read_peers_periodically;
 use self::retirements::Retirements;
 pub(crate) use self::revocations::Revocations;
 use self::revocations::VERSION_SQL;
@@ -100,6 +101,7 @@ impl<'a> Registry<'a> {
             subscription_counts: BTreeMap::new(),
             usage_reported_at: Instant::now(),
         };
+        peers::read_peers(node).await?;
         registry.refresh().await?;
         Ok(registry)
     }
@@ -124,7 +126,6 @@ impl<'a> Registry<'a> {
     }
 
     async fn refresh(&mut self) -> Result<(), ServerError> {
-        peers::read_peers(self.node).await?;
         self.refresh_access().await?;
         self.node.replace_unknown_catalogs().await?;
         if self.usage_reported_at.elapsed() >= USAGE_INTERVAL {

@@ -73,9 +73,10 @@ impl StreamHandle {
         self.0.decoding_lag.lock().unwrap().get_lag()
     }
 
-    /// Whether the stream lags because of its relay or its connection, and not because of the server or this node.
-    pub fn is_source_slow(&self) -> bool {
-        self.0.slow_slot_name.borrow().is_some()
+    /// Whether the stream lags because of its connection to the server. A slow relay is replaced instead.
+    pub fn is_link_slow(&self) -> bool {
+        let own_name = self.0.get_slot().filter(|slot| slot.is_own).map(|slot| slot.name);
+        own_name.is_some() && *self.0.slow_slot_name.borrow() == own_name
     }
 
     /// Whether the stream is silent because the shard has no primary, or has only just got one.

@@ -14,8 +14,10 @@ use super::context::{Context, Upstream};
 use crate::error::Error;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
-/// A source is slow after this many consecutive samples in which it was the bottleneck.
-const SAMPLE_COUNT_MIN: usize = 5;
+/// A source is slow once it has been the bottleneck for this time and this many consecutive samples.
+/// On a slow link, each sample also takes a round trip.
+const DURATION_MIN: Duration = Duration::from_secs(1);
+const SAMPLE_COUNT_MIN: usize = 3;
 const LAG_MIN: Duration = Duration::from_millis(500);
 /// The part of a sample's interval that the reader must have spent waiting for the source.
 const WAIT_FRACTION_MIN: f64 = 0.75;
@@ -61,9 +63,10 @@ impl WaitMeter {
 /// and the slot's walsender has nothing to decode or cannot send.
 pub(super) async fn detect_slow_source(upstream: Arc<Upstream>) -> Result<Infallible, Error> {
     let Context { source_waits, decoding_lag, slow_slot_name, .. } = &*upstream.context;
-    let (mut slot, mut sample_count) = (None, 0);
+    let (mut slot, mut sample_count, mut normal_at) = (None, 0, Instant::now());
     loop {
-        let name = slot.clone().filter(|_| sample_count >= SAMPLE_COUNT_MIN);
+        let is_slow = sample_count >= SAMPLE_COUNT_MIN && normal_at.elapsed() >= DURATION_MIN;
+        let name = slot.clone().filter(|_| is_slow);
         slow_slot_name.send_if_modified(|old| std::mem::replace(old, name.clone()) != name);
         let (start_time, start_total) = (Instant::now(), source_waits.get_total());
         tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -73,6 +76,7 @@ pub(super) async fn detect_slow_source(upstream: Arc<Upstream>) -> Result<Infall
             && wait_time >= start_time.elapsed().mul_f64(WAIT_FRACTION_MIN)
             && decoding_lag.lock().unwrap().get_lag() >= LAG_MIN
             && !is_server_decoding(&upstream).await?;
-        sample_count = if is_bottleneck { sample_count + 1 } else { 0 };
+        (sample_count, normal_at) =
+            if is_bottleneck { (sample_count + 1, normal_at) } else { (0, Instant::now()) };
     }
 }

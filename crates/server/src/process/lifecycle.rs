@@ -27,7 +27,7 @@ use crate::process::data_directory::DataDirectory;
 use crate::process::dedicated_runtime::DedicatedRuntime;
 use crate::process::huge_pages;
 use crate::process::watchdog::watch_threads;
-use crate::registry::{Registry, register_node, unregister_node};
+use crate::registry::{Registry, read_peers_periodically, register_node, unregister_node};
 use crate::released_history::{close_outdated_sessions, read_history, save_history_periodically};
 use crate::sets::{SetStorage, run_sets};
 use crate::{Config, ServerError};
@@ -101,6 +101,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
         tasks.spawn(run_sets(node.clone()));
         tasks.spawn(remove_orphans_periodically(node.clone()));
         tasks.spawn(supervise_memory(node.clone()));
+        tasks.spawn(read_peers_periodically(node.clone()));
         tasks.spawn(exchange_censuses(node.clone()));
         tasks.spawn(update_routes(node.clone()));
         tasks.spawn(answer_requests(node.clone()));

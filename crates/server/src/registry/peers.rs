@@ -1,22 +1,32 @@
 //! What a node concludes from the other nodes: its part of the database's connections, and where
 //! its devices would be better off.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use muster_postgres::ShardSize;
 use tokio_postgres::types::Type;
 
+use super::POLL_INTERVAL;
 use crate::ServerError;
 use crate::connections::session::lock;
 use crate::node::{Node, STREAM_LOST};
 
-/// With this lag the node stops serving. It exceeds the time to leave a slow relay.
-const SLOW_LAG: Duration = Duration::from_millis(2500);
-/// Below this lag a node is up to date.
-const NORMAL_LAG: Duration = Duration::from_millis(500);
+/// Below this lag a node is up to date. It is half of the lag at which a link counts as slow, so that
+/// nodes with similar lags all keep their devices.
+const NORMAL_LAG: Duration = Duration::from_millis(250);
 
-/// A node whose source of the change stream is slow sends its devices to nodes that are up to date.
+/// It runs beside the registry's other statements, each of which takes long on a slow link.
+pub(crate) async fn read_peers_periodically(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        // The registry reports this connection's failures.
+        let _ = read_peers(&node).await;
+    }
+}
+
+/// A node whose link to the database is slow sends its devices to nodes that are up to date.
 /// The lag of an overloaded node moves no device: its load would only overload the next node.
 pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
     let sql = "SELECT count(*), current_setting('max_connections')::bigint,
@@ -32,7 +42,7 @@ pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
     let statistics = node.database.get_statistics();
     let is_slow = match node.is_behind_peers.load(Ordering::Relaxed) {
         true => statistics.stream_lag >= NORMAL_LAG,
-        false => statistics.stream_lag >= SLOW_LAG && statistics.is_stream_source_slow,
+        false => statistics.is_link_slow,
     };
     node.is_behind_peers.store(is_slow && row.get::<_, bool>(2), Ordering::Relaxed);
     Ok(())
