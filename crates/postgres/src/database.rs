@@ -34,7 +34,7 @@ pub struct Statistics {
     /// The time that the last barrier took from its commit to its release, or the age of the oldest
     /// unreleased one if that is more.
     pub stream_lag: Duration,
-    /// Whether this node's source of the stream causes that lag, so that another node may have less.
+    /// Whether this node's connection to the server causes that lag, so that another node may have less.
     pub is_link_slow: bool,
     pub queued_mutation_count: usize,
     /// How often a push has had to wait for its turn because the stream lagged.

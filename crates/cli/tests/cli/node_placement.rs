@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_protocol::{Digest, ServerMessage, Subscription};
+use muster_protocol::{Digest, ErrorCode, ServerMessage, Subscription};
 
 use crate::harness::*;
 
@@ -18,15 +18,21 @@ fn connect_fleet(
         let token = cluster.create_token(number, json!({"depot_id": get_depot_id(number)}));
         let subscription = create_subscription(0, "depot_unassigned_job_count", &[]);
         let subscription = Subscription { digest: Some(Digest::new(true)), ..subscription };
-        let mut connection =
-            RawConnection::connect(cluster.nodes[choose_node(number) as usize].config.listen);
         let hello = create_hello(&token, vec![subscription]);
-        connection.send_message(muster_protocol::ClientMessage::Hello(hello));
-        let urls = connection.receive(|message| match message {
-            ServerMessage::Welcome { urls, .. } => Some(urls.clone()),
-            _ => None,
-        });
-        (connection, urls)
+        let connect = || {
+            let mut connection =
+                RawConnection::connect(cluster.nodes[choose_node(number) as usize].config.listen);
+            connection.send_message(muster_protocol::ClientMessage::Hello(hello.clone()));
+            let urls = connection.receive(|message| match message {
+                ServerMessage::Welcome { urls, .. } => Some(Some(urls.clone())),
+                ServerMessage::Close { error, .. } if error.code == ErrorCode::Redirect => {
+                    Some(None)
+                }
+                _ => None,
+            });
+            Some((connection, urls?))
+        };
+        connect().or_else(connect).expect("a starting node redirects a device only once")
     };
     (0..DEVICE_COUNT).map(connect_device).unzip()
 }
