@@ -20,6 +20,22 @@ const ROW_COUNTS: [(&str, DeclaredRows); 4] = [
     ("any", DeclaredRows::Count(Some(RowCount::Any))),
     ("all", DeclaredRows::All),
 ];
+pub(crate) const ELSE_REJECT: &str = "else reject";
+/// Devices and applications rely on the meanings that these have.
+const RESERVED_CODES: [&str; 12] = [
+    "claims_changed",
+    "damaged",
+    "definition_retired",
+    "dependency_rejected",
+    "discarded",
+    "invalid_arguments",
+    "limit_exceeded",
+    "lost",
+    "many_rows",
+    "no_row",
+    "rejected_by_operator",
+    "superseded",
+];
 pub(crate) const ROLE: &str = "policies of";
 pub(crate) const KEYS: &str = "keys";
 pub(crate) const INPUTS: &str = "inputs";
@@ -54,6 +70,8 @@ pub(crate) struct Annotations {
     pub shared_functions: NameList,
     /// The line of each `-- rows:`, and how many rows the statement after it may affect.
     pub row_counts: Vec<(usize, DeclaredRows)>,
+    /// The line of each `-- else reject:`, and the code with which the statement after it rejects a write.
+    pub rejection_codes: Vec<(usize, String)>,
 }
 
 /// The value of `-- rows:`.
@@ -180,6 +198,10 @@ impl Annotations {
                             )
                         })?;
                     annotations.row_counts.push((line, *count));
+                    continue;
+                }
+                ELSE_REJECT => {
+                    annotations.rejection_codes.push((line, parse_rejection_code(value, line)?));
                     continue;
                 }
                 _ if key == NAME || !comment.is_in_header => {
@@ -320,6 +342,7 @@ impl Comment {
             ROLE,
             SPARE_ROWS,
             ROWS,
+            ELSE_REJECT,
             AFTER_RESTORE,
             SHARED_TRANSACTION,
         ];
@@ -351,6 +374,11 @@ impl Comment {
                 ROWS => ROW_COUNTS.iter().any(|(own, _)| *own == value),
                 AFTER_RESTORE => strsim::osa_distance(value, "apply") <= 1,
                 SPARE_ROWS => value.parse::<u64>().is_ok(),
+                ELSE_REJECT => {
+                    !value.is_empty()
+                        && !value.contains(is_separator)
+                        && (has_colon || value.contains('_'))
+                }
                 _ => parse_names(value).is_some(),
             };
             // Without a colon, "same job" and "key rotation" are ordinary phrases.
@@ -369,6 +397,23 @@ impl Comment {
         };
         Problem::new(self.line, format!("\"-- {key}:\" has no effect here"), fix)
     }
+}
+
+fn parse_rejection_code(text: &str, line: usize) -> Result<String> {
+    let is_valid = text.starts_with(|first: char| first.is_ascii_alphabetic())
+        && text.chars().all(|own| own.is_ascii_alphanumeric() || own == '_')
+        && text.len() <= 63;
+    let (message, fix) = match text.escape_debug() {
+        code if !is_valid => (
+            format!("\"{code}\" is not a rejection code"),
+            "write 1 to 63 ASCII letters, digits and underscores, starting with a letter",
+        ),
+        code if RESERVED_CODES.contains(&text) => {
+            (format!("\"{code}\" is one of Muster's own rejection codes"), "choose another")
+        }
+        _ => return Ok(text.to_owned()),
+    };
+    Err(Problem::new(line, message, fix))
 }
 
 fn parse_names(text: &str) -> Option<Vec<Vec<String>>> {

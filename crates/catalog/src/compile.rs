@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::access::{AccessDeclarations, ClaimKeys, References};
-use crate::annotations::{AFTER_RESTORE, Annotations, SHARED_TRANSACTION};
+use crate::annotations::{AFTER_RESTORE, Annotations, ELSE_REJECT, SHARED_TRANSACTION};
 use crate::composition::{
     CompiledComposition, compile_composed_query, has_converted_using_column, may_need_composition,
     qualify_names,
@@ -174,6 +174,10 @@ impl<'a> Compiler<'a> {
             if !plan.shared_functions.is_empty() {
                 let declaration = json!((plan.id, SHARED_TRANSACTION, &plan.shared_functions));
                 ids.push(hash_bytes(declaration.to_string().as_bytes()));
+            }
+            let codes = Vec::from_iter(plan.statements.iter().map(|own| &own.rejection_code));
+            if codes.iter().any(|own| own.is_some()) {
+                ids.push(hash_bytes(json!((plan.id, ELSE_REJECT, codes)).to_string().as_bytes()));
             }
             let defaults =
                 Vec::from_iter(plan.statements.iter().flat_map(|own| &own.default_assignments));
@@ -478,6 +482,7 @@ impl<'a> Compiler<'a> {
             statement.generated_columns.clear();
             statement.indirect_relations = None;
             statement.device_form = None;
+            statement.rejection_code = None;
         }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");

@@ -6,7 +6,7 @@ use muster_plan::{Parameter, QualifiedName, Type};
 use sqlparser::tokenizer::Token;
 
 use crate::access::{Access, AccessRules, check_row_security};
-use crate::annotations::{AFTER_RESTORE, Annotations, ROWS, SHARED_TRANSACTION};
+use crate::annotations::{AFTER_RESTORE, Annotations, ELSE_REJECT, ROWS, SHARED_TRANSACTION};
 use crate::binder::Relation;
 use crate::diagnostic::{Problem, Result};
 use crate::source::{DefinitionSource, StatementText, split_statements};
@@ -14,6 +14,8 @@ use crate::syntax::{Select, Statement, parse_statement};
 
 const CLAIM_PREFIX: &str = "auth_";
 const STATEMENT_COUNT_MAX: usize = 100;
+
+type StatementReplacer<'a> = &'a dyn Fn(StatementText, usize) -> Result<Vec<StatementText>>;
 
 #[derive(Clone)]
 pub(crate) struct ParsedDefinition {
@@ -34,15 +36,24 @@ pub(crate) struct ParsedDefinition {
 impl ParsedDefinition {
     /// The definition's own parameters are numbered after `parameter_names`.
     pub fn parse(source: &DefinitionSource, parameter_names: Vec<String>) -> Result<Self> {
-        Self::parse_with(source, parameter_names, parse_statement)
+        Self::parse_with(source, parameter_names, parse_statement, &|text, _| Ok(vec![text]))
+    }
+
+    /// Like [`Self::parse`]. `replace` gets each statement and the number of parameters.
+    pub fn parse_replaced(source: &DefinitionSource, replace: StatementReplacer) -> Result<Self> {
+        Self::parse_with(source, Vec::new(), parse_statement, replace)
     }
 
     /// Leaves the statement of a query to PostgreSQL, so that its tree is empty. Returns `None` unless it has
     /// exactly one, which begins as a SELECT can.
     pub fn tokenize_query(source: &DefinitionSource) -> Option<Self> {
-        let definition =
-            Self::parse_with(source, Vec::new(), |_| Ok(Statement::Select(Select::default())))
-                .ok()?;
+        let definition = Self::parse_with(
+            source,
+            Vec::new(),
+            |_| Ok(Statement::Select(Select::default())),
+            &|text, _| Ok(vec![text]),
+        )
+        .ok()?;
         let [(text, _)] = definition.statements.as_slice() else { return None };
         ["select ", "with ", "(", "table "]
             .iter()
@@ -54,6 +65,7 @@ impl ParsedDefinition {
         source: &DefinitionSource,
         mut parameter_names: Vec<String>,
         parse_statement: fn(&mut StatementText) -> Result<Statement>,
+        replace: StatementReplacer,
     ) -> Result<Self> {
         let is_name_character =
             |character: char| character.is_ascii_alphanumeric() || character == '_';
@@ -68,6 +80,8 @@ impl ParsedDefinition {
         }
         let annotations = Annotations::parse(source)?;
         let texts = split_statements(&source.sql, source.line, &mut parameter_names)?;
+        let replaced = texts.into_iter().map(|text| replace(text, parameter_names.len()));
+        let texts = replaced.collect::<Result<Vec<_>>>()?.concat();
         if !(1..=STATEMENT_COUNT_MAX).contains(&texts.len()) {
             let message = format!("the definition has {} statements", texts.len());
             let fix = format!("write 1 to {STATEMENT_COUNT_MAX} statements after its name");
@@ -125,12 +139,14 @@ impl ParsedDefinition {
     pub fn check_annotations(&self, relations: &[&Relation]) -> Result<Vec<QualifiedName>> {
         self.annotations.check_names(relations)?;
         let is_query = !self.is_mutation;
-        for &(line, _) in &self.annotations.row_counts {
+        let counts = self.annotations.row_counts.iter().map(|own| (ROWS, own.0));
+        let codes = self.annotations.rejection_codes.iter().map(|own| (ELSE_REJECT, own.0));
+        for (key, line) in counts.chain(codes) {
             let index = self.find_statement_after(line).filter(|_| !is_query);
             if index.is_none_or(|own| matches!(self.statements[own].1, Statement::Call(_))) {
                 let fix =
                     "put it on its own line before a mutation's INSERT, UPDATE, DELETE or SELECT";
-                return Err(Problem::new(line, format!("\"-- {ROWS}:\" has no effect here"), fix));
+                return Err(Problem::new(line, format!("\"-- {key}:\" has no effect here"), fix));
             }
         }
         for (key, line) in [

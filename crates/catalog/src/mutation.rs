@@ -3,16 +3,18 @@
 mod captured_names;
 mod conflict;
 mod device_form;
+mod elements;
 mod parameter_types;
 mod planner;
 mod subject;
 mod target_rows;
+mod with_clauses;
 
 use std::collections::BTreeSet;
 
 use muster_plan::{
-    Action, ColumnRef, DefinitionId, Expr, MutationPlan, PolicyRole, RowCount, Statement, Type,
-    Value,
+    Action, ColumnRef, DefinitionId, Expr, MutationPlan, Name, PolicyRole, RowCount, Statement,
+    Type, Value,
 };
 
 pub(crate) use self::captured_names::find_captured_name;
@@ -21,7 +23,7 @@ pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
 use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};
 use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
-use crate::annotations::{DeclaredRows, format_identifier};
+use crate::annotations::{DeclaredRows, ELSE_REJECT, format_identifier};
 use crate::binder::{
     Binder, Block, Mode, Typed, check_table_is_streamed, create_missing_column_problem,
 };
@@ -89,10 +91,14 @@ pub(crate) fn compile_mutation<'a>(
         let mut binder = Binder::new(schema, Mode::Mutation, None, parameter_types);
         binder.subject_parameter = subject_parameter;
         let mut bound = bind_statement(binder, statement)?;
+        check_fallible_sources(definition, &bound.binder)?;
         let mut counts = definition.annotations.row_counts.iter();
         let declared =
             counts.rfind(|(line, _)| definition.find_statement_after(*line) == Some(index));
+        let elements =
+            bound.plan_elements(statement, declared.map(|own| own.1), text.get_line(0))?;
         let (row_count, listed_keys) = match declared {
+            _ if let Some((row_count, _)) = elements => (row_count, Vec::new()),
             Some(&(_, DeclaredRows::Count(row_count))) => (row_count, Vec::new()),
             Some(&(line, DeclaredRows::All)) => {
                 (Some(RowCount::Any), bound.list_key_parameters(definition, index, line)?)
@@ -100,13 +106,19 @@ pub(crate) fn compile_mutation<'a>(
             None => (bound.infer_row_count(definition, index)?, Vec::new()),
         };
         let mut plan = bound.plan(&text.sql, row_count);
+        if text.is_row_read && row_count.is_some() {
+            let message = "a WITH query whose row is read must affect exactly one";
+            return Err(Problem::new(text.get_line(0), message, "remove its \"-- rows:\""));
+        }
         plan.listed_keys = listed_keys;
+        plan.element_source = elements.map(|(_, source)| source);
         plan.is_row_count_declared = declared.is_some();
         plan.generated_columns = bound.list_generated_columns(statement);
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
             let (clause, rules) = ((target, &**clause), definition.access_rules);
             writes.extend(conflict::plan_conflict(&mut bound, clause, text, rules, &mut plan)?);
         }
+        plan.rejection_code = find_rejection_code(definition, index, &plan)?;
         writes.push(bound.create_write(&plan, text));
         statements.push(plan);
         parameter_types = bound.binder.parameter_types;
@@ -144,6 +156,49 @@ pub(crate) fn compile_mutation<'a>(
     };
     device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;
     Ok(CompiledMutation { plan, free_values })
+}
+
+/// PostgreSQL can run a subquery in FROM before any condition outside it has excluded a row.
+fn check_fallible_sources(definition: &ParsedDefinition, binder: &Binder) -> Result<()> {
+    let access = definition.get_access();
+    let is_claim =
+        |expr: &Expr| access.claims.iter().any(|(index, _)| *expr == Expr::Parameter(*index));
+    let mut sources = binder.fallible_sources.iter().filter(|_| !definition.annotations.is_public);
+    let Some((line, _)) =
+        sources.find(|(_, conjuncts)| !conjuncts.iter().any(|own| own.contains(is_claim)))
+    else {
+        return Ok(());
+    };
+    let message = "a cast, arithmetic, aggregate or function in a WITH query without a claim could fail on a row \
+                   that the token may not read, and the rejection would reveal that";
+    Err(Problem::new(
+        *line,
+        message,
+        "restrict the query with a claim, or move the expression to the statement that reads it",
+    ))
+}
+
+/// The value of [`Statement::rejection_code`] for statement `index` of `definition`, whose plan is `plan`.
+fn find_rejection_code(
+    definition: &ParsedDefinition,
+    index: usize,
+    plan: &Statement,
+) -> Result<Option<Name>> {
+    let codes = definition.annotations.rejection_codes.iter();
+    let mut codes = codes.filter(|(line, _)| definition.find_statement_after(*line) == Some(index));
+    match (codes.next(), codes.next()) {
+        (_, Some((line, _))) => {
+            Err(Problem::new(*line, "the statement has two rejection codes", "remove one"))
+        }
+        (Some((line, _)), _) if !plan.needs_rows() => Err(Problem::new(
+            *line,
+            format!(
+                "\"-- {ELSE_REJECT}:\" has no effect, because the statement may affect any number of rows"
+            ),
+            "add \"-- rows: at least one\", or move it to the statement that guards the mutation",
+        )),
+        (first, _) => Ok(first.map(|(_, code)| code.as_str().into())),
+    }
 }
 
 fn is_indirect_relation(schema: &Schema, name: &str) -> bool {
@@ -248,14 +303,25 @@ fn bind_updates(binder: &mut Binder, nodes: &[(String, Node)]) -> Result<Assignm
 fn bind_calls<'a>(mut binder: Binder<'a>, select: &Select) -> Result<BoundStatement<'a>> {
     let block = binder.open_block(&select.from, select.condition.as_ref())?;
     let mut arguments = Vec::new();
-    for item in &select.items {
+    let is_constant = |item: &SelectItem| {
+        matches!(
+            item,
+            SelectItem::Expression {
+                node: Node { kind: NodeKind::Number(_) | NodeKind::Bool(_), .. },
+                ..
+            }
+        )
+    };
+    let is_guard_only =
+        select.items.iter().all(is_constant) && !block.relations.is_empty() && !select.may_group();
+    if select.items.is_empty() && !is_guard_only {
+        return Err(create_select_problem(select.line));
+    }
+    for item in select.items.iter().filter(|_| !is_guard_only) {
         let SelectItem::Expression { node: node @ Node { kind: NodeKind::Call(..), .. }, .. } =
             item
         else {
-            let message =
-                "a mutation cannot contain a SELECT statement of anything but function calls";
-            let fix = "move it to queries.sql, or make it a condition in the WHERE of a write";
-            return Err(Problem::new(select.line, message, fix));
+            return Err(create_select_problem(select.line));
         };
         binder.bind(node)?;
         let (schema, mut calls) = (binder.get_schema(), vec![node.clone()]);
@@ -288,6 +354,12 @@ fn bind_calls<'a>(mut binder: Binder<'a>, select: &Select) -> Result<BoundStatem
     })
 }
 
+fn create_select_problem(line: usize) -> Problem {
+    let message = "a mutation cannot contain a SELECT statement of anything but function calls, or of a constant from tables";
+    let fix = "move it to queries.sql, or write a guard as SELECT 1 FROM ... WHERE ...";
+    Problem::new(line, message, fix)
+}
+
 fn bind_insert(
     binder: &mut Binder,
     target: &FromItem,
@@ -303,11 +375,19 @@ fn bind_insert(
         match item {
             SelectItem::Expression { node, .. } => values.push(bind_value(binder, node)?),
             SelectItem::Wildcard { qualifier, line } => {
-                return Err(create_wildcard_problem(
-                    binder,
-                    &binder.expand_wildcard(qualifier, *line)?,
-                    *line,
-                ));
+                let has_table = source.from.iter().any(|own| {
+                    !own.name.is_empty()
+                        && qualifier.last().is_none_or(|alias| own.get_alias() == alias)
+                });
+                let has_other_source = source.from.iter().any(|own| own.name.is_empty());
+                if has_table || !has_other_source {
+                    return Err(create_wildcard_problem(
+                        binder,
+                        &binder.expand_wildcard(qualifier, *line)?,
+                        *line,
+                    ));
+                }
+                return Err(Problem::new(*line, "an INSERT cannot select *", "list the columns"));
             }
         }
     }
@@ -450,7 +530,8 @@ impl<'a> BoundStatement<'a> {
             values: self.assignments.influenced.clone(),
             key: target.map_or_else(Vec::new, |own| own.key.clone()),
             // A call may be an aggregate, which has a row even if its WHERE matches none.
-            is_guard: plan.row_count != Some(RowCount::Any) && self.action != Action::Call,
+            is_guard: plan.row_count != Some(RowCount::Any)
+                && (self.action != Action::Call || self.is_guard_only()),
             arguments: self.arguments.clone(),
             line: text.get_line(0),
         }

@@ -48,6 +48,10 @@ pub(crate) struct StatementText {
     pub table_names: Vec<(Vec<String>, usize)>,
     /// The operators and functions that the syntax tree has although the SQL does not, or the reverse.
     pub rewritten_names: BTreeSet<String>,
+    /// Some of its subqueries in FROM were WITH queries.
+    pub had_with_clause: bool,
+    /// It was a WITH query, and a later statement reads its row in place of its RETURNING clause.
+    pub is_row_read: bool,
     /// The byte offset of each token in `sql`.
     offsets: Vec<usize>,
 }
@@ -236,6 +240,24 @@ impl StatementText {
         self.offsets.push(self.sql.len());
         self.sql.push_str(text);
         self.tokens.push(token);
+    }
+
+    /// Each token with its canonical text.
+    pub fn list_words(&self) -> Vec<(TokenWithSpan, String)> {
+        let ends = self.offsets.iter().skip(1).copied().chain([self.sql.len()]);
+        let texts = self
+            .offsets
+            .iter()
+            .zip(ends)
+            .map(|(&start, end)| self.sql[start..end].trim_end().to_owned());
+        self.tokens.iter().cloned().zip(texts).collect()
+    }
+
+    /// The statement that `words` form in place of one with a WITH clause.
+    pub fn from_words(words: &[(TokenWithSpan, String)]) -> Self {
+        let mut statement = Self { had_with_clause: true, ..Self::default() };
+        words.iter().for_each(|(token, text)| statement.push_token(token.clone(), text));
+        statement
     }
 
     /// A device reads results through queries, so the clause has no effect. Its keyword is reserved.

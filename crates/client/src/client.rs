@@ -11,7 +11,7 @@ use crate::timing::SharedTiming;
 use crate::{
     ConnectionStatus, ConnectionTiming, DeviceId, Driver, Error, Events, JsonObject, MutationId,
     Options, PendingWrite, QueryId, QueryResult, RejectionReport, ResultChange, RowPage,
-    SyncStatus,
+    SyncStatus, Verdict,
 };
 
 const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
@@ -143,6 +143,24 @@ impl Client {
     /// its verdict, and is applied if an earlier push has already reached the database.
     pub async fn discard_write(&self, mutation_id: MutationId) -> Result<(), Error> {
         self.send_request(Request::DiscardWrite(mutation_id)).await.map(drop)
+    }
+
+    /// Takes a write back at once, without a rejection. It fails with the code `cannot_undo` if the write may have
+    /// been sent, which includes each one of an earlier opening, or if a later write is not undone.
+    pub async fn undo_write(&self, mutation_id: MutationId) -> Result<(), Error> {
+        self.send_request(Request::UndoWrite(mutation_id)).await.map(drop)
+    }
+
+    /// Returns once the write has its verdict. It waits for a network, also while the device is set offline.
+    pub async fn wait_for_verdict(&self, mutation_id: MutationId) -> Result<Verdict, Error> {
+        let mut changes = self.status_changes.clone();
+        loop {
+            changes.mark_unchanged();
+            match self.send_request(Request::GetVerdict(mutation_id)).await? {
+                Reply::Response(Response::Verdict(Some(verdict))) => return Ok(verdict),
+                _ => changes.changed().await.map_err(|_| Error::Closed)?,
+            }
+        }
     }
 
     pub async fn get_status(&self) -> Result<SyncStatus, Error> {

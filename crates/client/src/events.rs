@@ -81,7 +81,10 @@ fn merge_events(
     for event in events.into_iter().rev() {
         let kind = std::mem::discriminant(&event);
         let is_kept = match &event {
-            Event::Rejection(_) | Event::RejectionWithdrawn { .. } | Event::Replay { .. } => true,
+            Event::Rejection(_)
+            | Event::RejectionWithdrawn { .. }
+            | Event::Replay { .. }
+            | Event::Verdict { .. } => true,
             Event::Notification(earlier_changes) => {
                 for change in earlier_changes {
                     let newest = changes.entry(change.result.query_id).or_insert(change.clone());

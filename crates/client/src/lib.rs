@@ -28,8 +28,8 @@ pub use muster_device::{
     ATTACHMENT_SIZE_MAX, AppliedCheckpoint, AttachmentHash, AttachmentState, AttachmentStatus,
     BlockedWrite, ConnectionStatus, Diff, DownloadProgress, Error, Event, Faults, JsonObject,
     LargeSet, MutationId, PendingWrite, QueryId, QueryResult, QueryStatus, RejectionReport,
-    ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, check_attachment_size,
-    delete_encrypted_store, delete_store,
+    ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, Verdict,
+    check_attachment_size, delete_encrypted_store, delete_store,
 };
 pub use muster_plan::{
     Catalog, TRANSACTION_NAME, TransactionCall, Value, create_raw_json, format_json, get_raw_json,

@@ -105,6 +105,11 @@ impl Derived {
         Some(&mut self.evaluator.as_mut()?.1)
     }
 
+    /// The next result starts from `retained_rows`, as the first one does.
+    pub fn restart_evaluation(&mut self) {
+        self.evaluator = None;
+    }
+
     /// The written rows that it shows, for the query's next version.
     pub fn encode_shown_writes(&self, overlay: &Overlay) -> Option<Vec<u8>> {
         Some(self.evaluator.as_ref()?.1.encode_shown_writes(overlay))

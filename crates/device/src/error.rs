@@ -52,6 +52,14 @@ pub enum Error {
     UnknownRejection(MutationId),
     #[error("mutation {0} is not pending: it has its verdict, or was never made")]
     NotPending(MutationId),
+    #[error("mutation {0} cannot be undone, because a node may have it; discard it instead")]
+    MayBeSent(MutationId),
+    #[error(
+        "mutation {mutation_id} cannot be undone before the later mutation {later_id}; undo that first, or discard it"
+    )]
+    HasLaterWrite { mutation_id: MutationId, later_id: MutationId },
+    #[error("mutation {0} was never made, or its verdict has expired from the store")]
+    UnknownWrite(MutationId),
     #[error("the user has signed out of this store; give it a token of the same subject")]
     SignedOut,
     #[error(
@@ -102,6 +110,8 @@ impl Error {
             Self::NotSubscribed(_) => "not_subscribed",
             Self::UnknownRejection(_) => "unknown_rejection",
             Self::NotPending(_) => "not_pending",
+            Self::MayBeSent(_) | Self::HasLaterWrite { .. } => "cannot_undo",
+            Self::UnknownWrite(_) => "unknown_write",
             Self::SignedOut => "signed_out",
             Self::StoreHasWrites { .. } | Self::StoreHasUploads { .. } => "store_has_writes",
             Self::AttachmentNotUploaded(_) => "attachment_not_uploaded",

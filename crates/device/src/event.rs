@@ -20,6 +20,8 @@ pub enum Event {
     /// A write that was reported as rejected is applied after all, because the database was restored
     /// to a backup that has it. The report is deleted.
     RejectionWithdrawn { mutation_id: MutationId },
+    /// A write for which [`crate::Request::GetVerdict`] has returned `None` has its verdict. The results reflect it.
+    Verdict { mutation_id: MutationId, verdict: Verdict },
     /// [`SyncStatus::blocked_write`] changed.
     Blocked(Option<BlockedWrite>),
     /// The database lacks confirmed writes. The device pushes them again, and they are applied once
@@ -234,6 +236,15 @@ pub struct PendingWrite {
     /// It was confirmed before, by a database that has since been restored or replaced by a copy.
     pub is_replay: bool,
     pub is_discard_requested: bool,
+}
+
+/// What has become of a write. Only a restore of the database changes it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    Applied,
+    /// With its report, unless that is acknowledged.
+    Rejected(Option<RejectionReport>),
+    Undone,
 }
 
 /// A write that the server neither applies nor rejects for now, and that the later ones wait for.

@@ -17,6 +17,7 @@ use crate::query::create_query_key;
 use crate::{
     BlockedWrite, ConnectionStatus, Error, Event, JsonObject, MutationId, Output, PendingWrite,
     QueryId, QueryResult, QueryStatus, RejectionReport, Request, Response, Row, SyncStatus,
+    Verdict,
 };
 
 #[derive(Deserialize)]
@@ -71,6 +72,12 @@ enum JsonRequest {
     GetRejections,
     GetPendingWrites,
     DiscardWrite {
+        mutation_id: MutationId,
+    },
+    UndoWrite {
+        mutation_id: MutationId,
+    },
+    GetVerdict {
         mutation_id: MutationId,
     },
     GetStatus,
@@ -155,6 +162,8 @@ impl JsonAdapter {
             JsonRequest::GetRejections => Request::GetRejections,
             JsonRequest::GetPendingWrites => Request::GetPendingWrites,
             JsonRequest::DiscardWrite { mutation_id } => Request::DiscardWrite(mutation_id),
+            JsonRequest::UndoWrite { mutation_id } => Request::UndoWrite(mutation_id),
+            JsonRequest::GetVerdict { mutation_id } => Request::GetVerdict(mutation_id),
             JsonRequest::GetStatus => Request::GetStatus,
         })
     }
@@ -234,6 +243,7 @@ fn format_response(id: Json, response: &Response) -> Json {
         Response::PendingWrites(writes) => {
             line["writes"] = writes.iter().map(format_pending_write).collect()
         }
+        Response::Verdict(verdict) => add_verdict(&mut line, verdict.as_ref()),
         Response::Rows(page) => add_rows(&mut line, &page.result, &page.rows),
         Response::Status(status) => line["status"] = format_status(status),
         Response::Attachment(status) => line["attachment"] = format_attachment(status),
@@ -247,6 +257,11 @@ fn format_event(event: &Event) -> Vec<Json> {
         Event::Rejection(report) => vec![format_rejection(report)],
         Event::RejectionWithdrawn { mutation_id } => {
             vec![json!({"event": "rejection_withdrawn", "mutation_id": mutation_id})]
+        }
+        Event::Verdict { mutation_id, verdict } => {
+            let mut line = json!({"event": "verdict", "mutation_id": mutation_id});
+            add_verdict(&mut line, Some(verdict));
+            vec![line]
         }
         Event::Blocked(write) => {
             vec![
@@ -344,6 +359,19 @@ fn format_rejection(report: &RejectionReport) -> Json {
         "stream_id": Value::Uuid(report.stream_id.0).to_json(&Type::Uuid),
         "sequence": report.sequence,
     })
+}
+
+/// A rejection has its `code` and `reason` until it is acknowledged.
+fn add_verdict(line: &mut Json, verdict: Option<&Verdict>) {
+    line["verdict"] = json!(match verdict {
+        None => "pending",
+        Some(Verdict::Applied) => "applied",
+        Some(Verdict::Rejected(_)) => "rejected",
+        Some(Verdict::Undone) => "undone",
+    });
+    if let Some(Verdict::Rejected(Some(report))) = verdict {
+        (line["code"], line["reason"]) = (json!(report.code), json!(report.reason));
+    }
 }
 
 fn format_pending_write(write: &PendingWrite) -> Json {

@@ -58,6 +58,10 @@ pub enum Request {
     /// Asks the server to reject a pending write. The write stays pending and shown until its
     /// verdict, which is that it was applied if an earlier push has reached the database.
     DiscardWrite(MutationId),
+    /// Takes back the last write at once, if this opening of the store has made it and has not sent it.
+    UndoWrite(MutationId),
+    /// If the write is pending, an [`Event::Verdict`] follows later.
+    GetVerdict(MutationId),
     GetStatus,
     Attachment(crate::AttachmentCommand),
 }
@@ -84,6 +88,8 @@ pub enum Response {
     Saved(MutationId),
     Rejections(Vec<RejectionReport>),
     PendingWrites(Vec<PendingWrite>),
+    /// `None` while the write is pending.
+    Verdict(Option<crate::Verdict>),
     Rows(RowPage),
     Status(SyncStatus),
     Attachment(crate::AttachmentStatus),

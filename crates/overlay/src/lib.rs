@@ -48,6 +48,7 @@ mod row_state;
 mod stored_targets;
 mod tables;
 mod target_search;
+mod undo;
 
 pub use checkpoint::PreparedCheckpoint;
 pub use composition::{Composition, PartInput};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use muster_plan::{DefinitionId, MutationPlan, QueryPlan, Value, decode_row};
+use muster_plan::{DefinitionId, ExpandedWrite, MutationPlan, QueryPlan, Value, decode_row};
 
 use crate::capture::Capture;
 use crate::checkpoint::{decode_puts, diff_entries};
@@ -269,6 +269,17 @@ impl Overlay {
         Some(row.get_entry().into_owned())
     }
 
+    /// Also returns the mutation that stands for `mutation`, if its statements depend on its arguments.
+    fn bind_write(&mut self, mutation: &Mutation) -> (Arc<BoundMutation>, Option<Mutation>) {
+        let Some(ExpandedWrite { plan, parameters, .. }) =
+            mutation.plan.expand_elements(&mutation.parameters)
+        else {
+            return (self.bind_mutation(&mutation.plan), None);
+        };
+        let expanded = Mutation { id: mutation.id, plan: plan.into(), parameters };
+        (BoundMutation::new(expanded.plan.clone(), &mut self.tables).into(), Some(expanded))
+    }
+
     fn bind_mutation(&mut self, plan: &Arc<MutationPlan>) -> Arc<BoundMutation> {
         match self.mutation_plans.get(&plan.id) {
             Some(bound) if Arc::ptr_eq(&bound.plan, plan) || bound.plan == *plan => bound.clone(),
@@ -294,7 +305,8 @@ impl Overlay {
             mutation.plan.parameters.len(),
             mutation.parameters.len(),
         )?;
-        let plan = self.bind_mutation(&mutation.plan);
+        let (plan, expanded) = self.bind_write(mutation);
+        let mutation = expanded.as_ref().unwrap_or(mutation);
         let decided_id = self.get_decided_id();
         let local = LocalRows {
             tables: &mut self.tables,
@@ -319,7 +331,8 @@ impl Overlay {
         if self.log.contains(id) {
             return;
         }
-        let plan = self.bind_mutation(&mutation.plan);
+        let (plan, expanded) = self.bind_write(&mutation);
+        let mutation = expanded.unwrap_or(mutation);
         let mutation = Arc::new(LoggedMutation::new(mutation, plan, images, &mut self.tables));
         let is_append = self.log.is_append(&mutation);
         let mut updates = Vec::new();

@@ -138,6 +138,9 @@ impl MutationPlan {
             parse_arguments(&self.parameters, arguments)?,
             claims,
         )?;
+        if let Some((name, source)) = self.find_invalid_elements(&values) {
+            return Err(ArgumentError::Invalid { name, source });
+        }
         for (index, value) in
             values.iter_mut().enumerate().filter(|(own, _)| self.is_widened_parameter(*own))
         {

@@ -47,6 +47,11 @@ impl ValueError {
         Self::from_description(value_type, &format!("a JSON {kind}"))
     }
 
+    /// The JSON document is not `expected`, which is what a statement reads it as.
+    pub(crate) fn from_expected_json(expected: &str) -> Self {
+        Self { input: "the document".into(), problem: format!("is not {expected}").into() }
+    }
+
     fn from_description(value_type: &Type, input: &str) -> Self {
         let (type_name, expected) = (value_type.to_sql(), describe_input(value_type));
         let problem = format!("is not a valid {type_name}: expected {expected}").into();

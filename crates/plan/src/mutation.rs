@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DefinitionId, Expr, Name, Parameter, QualifiedName, RowScope, Table, Type, Value};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MutationPlan {
     pub id: DefinitionId,
     pub name: Name,
@@ -84,6 +84,16 @@ pub struct Statement {
     /// statement must affect a row for each distinct value. A list can be empty, so `row_count` is `Any`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub listed_keys: Vec<usize>,
+    /// Present if its FROM has the elements of an argument. Its `device_form` is then that for one element, which
+    /// [`MutationPlan::expand_elements`] repeats.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub element_source: Option<crate::ElementSource>,
+    /// Of `-- else reject:`, in place of `no_row`. The id does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejection_code: Option<Name>,
+    /// It is a SELECT without a call, which only tests its conditions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_guard_only: bool,
     /// `row_count` comes from an annotation. Only the deployment that has compiled the plan knows this.
     #[serde(skip)]
     pub is_row_count_declared: bool,
@@ -147,6 +157,13 @@ impl Statement {
             .iter()
             .map(|expr| expr.evaluate(&RowScope { row: &[], parameters }).ok())
             .collect()
+    }
+
+    /// Whether it rejects a write for which it finds too few rows.
+    pub fn needs_rows(&self) -> bool {
+        self.row_count != Some(RowCount::Any)
+            || !self.listed_keys.is_empty()
+            || self.element_source.as_ref().is_some_and(|own| own.is_counted)
     }
 
     /// Whether it can change a row that exists.

@@ -178,6 +178,7 @@ impl Statement {
             inserted_values: Vec::new(),
             assigned_column: None,
             derived_tables: Vec::new(),
+            derived_parameters: Vec::new(),
             group_operands: Vec::new(),
             has_unknown_form: false,
         };
@@ -198,6 +199,8 @@ struct Reader<'a> {
     assigned_column: Option<Name>,
     /// Those of the block that is being read, and of the blocks around it.
     derived_tables: Vec<DerivedTable>,
+    /// The parameters of every derived table so far. A column of `excluded` can come from any of them.
+    derived_parameters: Vec<usize>,
     /// What the aggregates read, while HAVING is being read.
     group_operands: Vec<Operand>,
     /// The subquery that is being read has a form whose names cannot be attributed to its tables.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
-    Catalog, DefinitionId, Expr, JsonObject, MutationPlan, Name, Parameter, Statement, Type, Value,
-    list_placeholders, rewrite_leaves,
+    Catalog, DefinitionId, Expr, FIRST_ELEMENT_PARAMETER, JsonObject, MutationPlan, Name,
+    Parameter, Statement, Type, Value, list_placeholders, rewrite_leaves,
 };
 
 /// The name of every transaction's plan. It is no identifier, so no mutation has it.
@@ -181,8 +181,14 @@ fn compute_transaction_id(call_ids: impl Iterator<Item = DefinitionId>) -> Defin
 }
 
 impl Statement {
-    /// Replaces the index of each parameter that it uses.
+    /// Replaces the index of each of the plan's parameters that it uses, and that of the clock.
     pub fn renumber_parameters(&mut self, renumber: &dyn Fn(usize) -> usize) {
+        self.renumber_all_parameters(&|index| {
+            if index < FIRST_ELEMENT_PARAMETER { renumber(index) } else { index }
+        });
+    }
+
+    pub(crate) fn renumber_all_parameters(&mut self, renumber: &dyn Fn(usize) -> usize) {
         // It names every field, so that a new one cannot be forgotten.
         let Self {
             sql,
@@ -190,6 +196,7 @@ impl Statement {
             assignments,
             predictions,
             listed_keys,
+            element_source,
             filter,
             conflict,
             device_form,
@@ -199,6 +206,8 @@ impl Statement {
             indirect_relations: _,
             row_count: _,
             is_row_count_declared: _,
+            rejection_code: _,
+            is_guard_only: _,
         } = self;
         for (index, range) in list_placeholders(sql).into_iter().rev() {
             sql.replace_range(range, &format!("${}", renumber(index) + 1));
@@ -212,8 +221,11 @@ impl Statement {
                 }
             });
         }
-        listed_keys.iter_mut().for_each(|index| *index = renumber(*index));
+        let element_indexes = element_source.iter_mut().flat_map(|own| &mut own.parameters);
+        listed_keys.iter_mut().chain(element_indexes).for_each(|index| *index = renumber(*index));
         let updates = conflict.iter_mut().flat_map(|own| &mut own.updates);
-        updates.chain(device_form.as_deref_mut()).for_each(|own| own.renumber_parameters(renumber));
+        updates
+            .chain(device_form.as_deref_mut())
+            .for_each(|own| own.renumber_all_parameters(renumber));
     }
 }

@@ -12,13 +12,15 @@ use std::time::Duration;
 
 use muster_client::{
     Catalog, Client, Error, Event, Events, Options, QueryResult, ResultChange, Subscription,
+    Transaction,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 pub use crate::react_native::call_bridge;
 use crate::records::{
-    Activity, CoreChange, CoreError, CoreResult, Download, PendingWrite, Rejection, SyncStatus,
+    Activity, CoreCall, CoreChange, CoreError, CoreResult, Download, PendingWrite, Rejection,
+    SyncStatus, Verdict,
 };
 use crate::values::{CoreValue, encode_arguments};
 
@@ -163,6 +165,24 @@ impl CoreClient {
         arguments: HashMap<String, CoreValue>,
     ) -> Result<u64, CoreError> {
         Ok(self.client.mutate(&name, encode_arguments(&name, arguments)?).await?)
+    }
+
+    pub async fn run_transaction(&self, calls: Vec<CoreCall>) -> Result<u64, CoreError> {
+        let mut transaction = Transaction::new();
+        for CoreCall { name, arguments } in calls {
+            transaction.mutate(&name, encode_arguments(&name, arguments)?);
+        }
+        Ok(self.client.run_transaction(&transaction).await?)
+    }
+
+    pub async fn wait_for_verdict(&self, mutation_id: u64) -> Result<Verdict, CoreError> {
+        Ok(self.client.wait_for_verdict(mutation_id).await?.into())
+    }
+
+    pub async fn undo_write(&self, mutation_id: u64) -> Result<(), CoreError> {
+        self.client.undo_write(mutation_id).await?;
+        self.publish_change();
+        Ok(())
     }
 
     pub async fn get_page(

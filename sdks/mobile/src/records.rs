@@ -1,5 +1,6 @@
 //! Results, statuses and errors as they cross the foreign function interface.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use muster_client as client;
@@ -211,6 +212,37 @@ impl From<client::RejectionReport> for Rejection {
             arguments_json: client::format_json(&report.arguments.into()),
             code: report.code,
             reason: report.reason,
+        }
+    }
+}
+
+/// One call of a transaction.
+#[derive(uniffi::Record)]
+pub struct CoreCall {
+    pub(crate) name: String,
+    pub(crate) arguments: HashMap<String, CoreValue>,
+}
+
+#[derive(uniffi::Enum)]
+pub enum Verdict {
+    Applied,
+    /// It has its `code` and `reason` until it is acknowledged.
+    Rejected {
+        code: Option<String>,
+        reason: Option<String>,
+    },
+    Undone,
+}
+
+impl From<client::Verdict> for Verdict {
+    fn from(verdict: client::Verdict) -> Self {
+        match verdict {
+            client::Verdict::Applied => Self::Applied,
+            client::Verdict::Rejected(report) => {
+                let (code, reason) = report.map(|own| (own.code, own.reason)).unzip();
+                Self::Rejected { code, reason }
+            }
+            client::Verdict::Undone => Self::Undone,
         }
     }
 }

@@ -1,5 +1,5 @@
 import { Attachments } from './attachments.js';
-import type { AttachmentHash, Catalog, Mutation, Query, Row } from './definitions.js';
+import type { AttachmentHash, Catalog, JsonObject, Mutation, Query, Row } from './definitions.js';
 import type { Marker } from './durability.js';
 import { copyKeys } from './encryption.js';
 import { type ErrorFields, MusterError } from './errors.js';
@@ -33,7 +33,9 @@ import type {
   Rejection,
   SavedWrite,
   SyncStatus,
+  Verdict,
 } from './state.js';
+import { collectCalls, type Transaction, TRANSACTION_NAME } from './transactions.js';
 import { decodeArguments, encodeArguments } from './values.js';
 
 export interface ClientOptions {
@@ -325,12 +327,46 @@ export class Client {
     mutation: Mutation<Arguments>,
     values: NoInfer<Arguments>,
   ): Promise<SavedWrite> {
-    const args = encodeArguments(values);
-    const [response, isDurable] = await Promise.all([
-      this.call({ op: 'mutate', mutation: mutation.name, args }),
-      this.durability.checkPersistence(),
-    ]);
-    return { mutationId: response.mutation_id as number, isDurable };
+    return this.saveWrite(mutation.name, encodeArguments(values));
+  }
+
+  /**
+   * Like `mutate`, for one write with the calls of `addCalls`, which are shown, applied and rejected
+   * together. If `addCalls` throws, nothing is saved.
+   */
+  async runTransaction(addCalls: (transaction: Transaction) => unknown): Promise<SavedWrite> {
+    const args = collectCalls(addCalls);
+    return this.saveWrite(TRANSACTION_NAME, args instanceof Promise ? await args : args);
+  }
+
+  /** Resolves once the write has its verdict. It waits for a network, also while set offline. */
+  async waitForVerdict(
+    mutationId: number,
+    { signal }: { signal?: AbortSignal } = {},
+  ): Promise<Verdict> {
+    const getProgress = () => {
+      const { lastMutationId, pendingWriteCount } = this.status;
+      return `${lastMutationId - pendingWriteCount} ${this.lifetime.signal.aborted}`;
+    };
+    for (;;) {
+      signal?.throwIfAborted();
+      const progress = getProgress();
+      const { verdict, code, reason } = await this.call({
+        op: 'get_verdict',
+        mutation_id: mutationId,
+      });
+      if (verdict === 'rejected') return { status: verdict, code, reason };
+      if (verdict === 'applied' || verdict === 'undone') return { status: verdict };
+      while (getProgress() === progress && !signal?.aborted) await this.waitForState(signal);
+    }
+  }
+
+  /**
+   * Takes a write back at once, without a rejection. It fails with `cannot_undo` if the write may
+   * have been sent, or if a later write is not undone.
+   */
+  async undoWrite(mutationId: number): Promise<void> {
+    await this.call({ op: 'undo_write', mutation_id: mutationId });
   }
 
   /**
@@ -431,11 +467,7 @@ export class Client {
           message,
         });
       }
-      await new Promise<void>((resolve) => {
-        const wake = () => (stop(), signal?.removeEventListener('abort', wake), resolve());
-        const stop = this.subscribeToState(wake);
-        signal?.addEventListener('abort', wake);
-      });
+      await this.waitForState(signal);
     }
   }
 
@@ -523,6 +555,23 @@ export class Client {
     }).finally(() => this.unansweredCalls.delete(promise));
     this.unansweredCalls.add(promise);
     return promise;
+  }
+
+  private async saveWrite(mutation: string, args: JsonObject): Promise<SavedWrite> {
+    const [response, isDurable] = await Promise.all([
+      this.call({ op: 'mutate', mutation, args }),
+      this.durability.checkPersistence(),
+    ]);
+    return { mutationId: response.mutation_id as number, isDurable };
+  }
+
+  /** Resolves at the next change of the state, or when `signal` is aborted. */
+  private waitForState(signal: AbortSignal | undefined): Promise<void> {
+    return new Promise((resolve) => {
+      const wake = () => (stop(), signal?.removeEventListener('abort', wake), resolve());
+      const stop = this.subscribeToState(wake);
+      signal?.addEventListener('abort', wake);
+    });
   }
 
   private async readRows<Columns extends object>(operation: Operation) {

@@ -2,7 +2,7 @@
 
 import type { Json, JsonObject } from './definitions.js';
 import type { ErrorFields } from './errors.js';
-import type { AttachmentStatus, QueryState, Rejection, StoreStatus } from './state.js';
+import type { AttachmentStatus, QueryState, Rejection, StoreStatus, Verdict } from './state.js';
 
 /** Tabs share a store only if this number and their catalogs are equal. */
 export const MESSAGE_VERSION = 4;
@@ -62,7 +62,10 @@ export type Operation =
     }
   | { readonly op: 'set_online'; readonly online: boolean }
   | { readonly op: 'set_token'; readonly token: string }
-  | { readonly op: 'acknowledge_rejection' | 'discard_write'; readonly mutation_id: number };
+  | {
+      readonly op: 'acknowledge_rejection' | 'discard_write' | 'undo_write' | 'get_verdict';
+      readonly mutation_id: number;
+    };
 
 /** Identifies a `mutate` request whose owner ended before it answered. */
 export interface WriteKey {
@@ -84,6 +87,9 @@ export interface Request {
 export interface Response {
   readonly error?: ErrorFields;
   readonly mutation_id?: number;
+  readonly verdict?: 'pending' | Verdict['status'];
+  readonly code?: string;
+  readonly reason?: string;
   readonly result?: ResultChange;
   readonly attachment?: AttachmentStatus;
   readonly bytes?: Uint8Array | undefined;

@@ -47,6 +47,15 @@ export interface SavedWrite extends Pick<Durability, 'isDurable'> {
   readonly mutationId: number;
 }
 
+/** What has become of a write. A rejection has its `code` and `reason` until it is acknowledged. */
+export type Verdict =
+  | { readonly status: 'applied' | 'undone' }
+  | {
+      readonly status: 'rejected';
+      readonly code: string | undefined;
+      readonly reason: string | undefined;
+    };
+
 export interface StoreStatus {
   /** `offline` is set by the application. Without a network the state is `connecting`. */
   readonly connection:

@@ -15,6 +15,8 @@ type Step = { error?: string } & (
   | { op: 'subscribe' | 'preload'; query: string }
   | { op: 'set_online'; online: boolean }
   | { op: 'mutate'; mutation: string; args: Record<string, unknown> }
+  | { op: 'run_transaction'; calls: { mutation: string; args: Record<string, unknown> }[] }
+  | { op: 'undo_write' | 'expect_verdict'; mutation_id: number }
   | { op: 'restart_offline' | 'acknowledge_rejections' | 'wait_for_sync' }
   | { op: 'add_attachment' | 'get_attachment'; hash: string; size: number }
   | { op: 'prefetch_attachment' | 'remove_attachment'; hash: string }
@@ -52,6 +54,18 @@ async function runStep({ client }: { client: Client }, step: Step): Promise<unkn
         return await client.setOnline(step.online);
       case 'mutate':
         return void (await client.mutate({ kind: 'mutation', name: step.mutation }, step.args));
+      case 'run_transaction':
+        return void (await client.runTransaction((transaction) => {
+          for (const { mutation: name, args } of step.calls)
+            transaction.mutate({ kind: 'mutation', name }, args);
+        }));
+      case 'undo_write':
+        return await client.undoWrite(step.mutation_id);
+      case 'expect_verdict': {
+        const verdict = await client.waitForVerdict(step.mutation_id);
+        const suffix = verdict.status === 'rejected' ? `:${verdict.code}` : '';
+        return { mutation_id: step.mutation_id, verdict: verdict.status + suffix };
+      }
       case 'wait_for_sync':
         return await client.waitForSync();
       case 'acknowledge_rejections':

@@ -209,6 +209,7 @@ impl Binder<'_> {
         self.namespaces.push(Namespace {
             relations: vec![column.source],
             columns: self.list_columns(column.source),
+            ..Namespace::default()
         });
         let typed = self.bind(&node);
         self.namespaces.pop();

@@ -19,13 +19,18 @@ impl<'a> Binder<'a> {
             // An ON clause sees only the tables of its own join tree.
             self.namespaces.push(Namespace::default());
             for item in tree {
-                self.bind_from_item(item, &mut conjuncts)?;
+                match self.mode == Mode::Mutation && item.name.is_empty() {
+                    true => self.bind_source(item, &mut conjuncts)?,
+                    false => self.bind_from_item(item, &mut conjuncts)?,
+                }
             }
             let names = self.namespaces.pop().unwrap_or_default();
             namespace.relations.extend(names.relations);
             namespace.columns.extend(names.columns);
+            namespace.values.extend(names.values);
+            namespace.hidden_relations.extend(names.hidden_relations);
         }
-        let relations = namespace.relations.clone();
+        let mut relations = namespace.relations.clone();
         for (position, &index) in relations.iter().enumerate() {
             let Relation { alias, line, .. } = &self.relations[index];
             if relations[..position].iter().any(|&other| self.relations[other].alias == *alias) {
@@ -33,6 +38,8 @@ impl<'a> Binder<'a> {
                 return Err(Problem::new(*line, message, "give each table its own alias"));
             }
         }
+        relations.extend(&namespace.hidden_relations);
+        relations.sort_unstable();
         self.namespaces.push(namespace);
         if let Some(condition) = condition {
             push_conjuncts(self.bind_condition(condition, Polarity::Positive)?, &mut conjuncts);

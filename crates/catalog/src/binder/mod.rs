@@ -13,6 +13,7 @@ mod expression;
 mod from;
 mod internal_calls;
 mod overloads;
+mod sources;
 mod subquery;
 mod writes;
 
@@ -70,6 +71,10 @@ struct Namespace {
     relations: Vec<usize>,
     /// The columns that `*` expands to, which are also the ones that need no qualifier.
     columns: Vec<ColumnRef>,
+    /// The columns of a mutation's functions and subqueries in FROM.
+    values: Vec<sources::NamedValue>,
+    /// The tables inside those subqueries.
+    hidden_relations: Vec<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,6 +117,12 @@ pub(crate) struct Binder<'a> {
     pub is_device_form: bool,
     /// Those of the last parameters, which the device computes. `None` outside a derived query.
     pub formulas: Option<Vec<muster_plan::Formula>>,
+    /// The function in the statement's FROM.
+    pub element_source: Option<muster_plan::ElementSource>,
+    /// The statement's FROM has a subquery with any number of rows.
+    pub has_unknown_rows: bool,
+    /// The line and the conjuncts of each subquery in a FROM that can fail on a row.
+    pub fallible_sources: Vec<(usize, Vec<Expr>)>,
 }
 
 impl Typed {
@@ -166,6 +177,9 @@ impl<'a> Binder<'a> {
             subject_parameter: None,
             is_device_form: false,
             formulas: None,
+            element_source: None,
+            has_unknown_rows: false,
+            fallible_sources: Vec::new(),
         }
     }
 
@@ -228,6 +242,15 @@ impl<'a> Binder<'a> {
             match item {
                 SelectItem::Expression { node, alias } => {
                     outputs.push((alias.clone().or_else(|| infer_name(node)), self.bind(node)?));
+                }
+                SelectItem::Wildcard { qualifier, line }
+                    if !self.list_values(qualifier).is_empty() =>
+                {
+                    if qualifier.is_empty() && !self.expand_wildcard(qualifier, *line)?.is_empty() {
+                        let message = "* is not supported for both a table and a WITH query";
+                        return Err(Problem::unsupported(*line, message, "list the columns"));
+                    }
+                    outputs.extend(self.list_values(qualifier));
                 }
                 SelectItem::Wildcard { qualifier, line } => {
                     for column in self.expand_wildcard(qualifier, *line)? {
@@ -296,6 +319,9 @@ impl<'a> Binder<'a> {
     }
 
     fn read_named_column(&mut self, name: &[String], line: usize) -> Result<Typed> {
+        if let Some(typed) = self.find_value(name, line) {
+            return Ok(typed);
+        }
         let column = self.find_column(name, line)?;
         if let ([_], Some(Namespace { relations, .. })) = (name, self.namespaces.last())
             && !relations.is_empty()

@@ -38,8 +38,11 @@ impl Binder<'_> {
     pub fn open_conflict_block(&mut self, target: &FromItem) -> Result<usize> {
         let excluded =
             self.add_relation(&FromItem { alias: Some("excluded".into()), ..target.clone() })?;
-        self.namespaces =
-            vec![Namespace { relations: vec![0, excluded], columns: self.list_columns(0) }];
+        self.namespaces = vec![Namespace {
+            relations: vec![0, excluded],
+            columns: self.list_columns(0),
+            ..Namespace::default()
+        }];
         Ok(excluded)
     }
 

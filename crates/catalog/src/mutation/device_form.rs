@@ -1,6 +1,6 @@
 //! Compiles each statement a second time, for the values that a device predicts.
 
-use muster_plan::{MutationPlan, Statement};
+use muster_plan::{MutationPlan, RowCount, Statement};
 
 use super::{bind_statement, conflict};
 use crate::binder::{Binder, Mode};
@@ -23,7 +23,14 @@ pub(super) fn add_device_forms(
         (binder.subject_parameter, binder.is_device_form) = (subject_parameter, true);
         // A literal that a device cannot read is the server's to refuse.
         let Ok(mut bound) = bind_statement(binder, statement) else { continue };
-        let mut form = bound.plan("", planned.row_count);
+        // The form of a statement over elements is that for one of them.
+        let row_count = match &planned.element_source {
+            Some(source) if source.is_counted => None,
+            Some(_) if bound.has_row_per_element(statement) => Some(RowCount::Any),
+            Some(_) => continue,
+            None => planned.row_count,
+        };
+        let mut form = bound.plan("", row_count);
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
             conflict::plan_conflict(
                 &mut bound,
@@ -33,6 +40,8 @@ pub(super) fn add_device_forms(
                 &mut form,
             )?;
         }
+        let row_count =
+            planned.element_source.as_ref().map_or(planned.row_count, |_| form.row_count);
         let Statement {
             rows, assignments, predictions, default_assignments, filter, conflict, ..
         } = form;
@@ -43,6 +52,8 @@ pub(super) fn add_device_forms(
             default_assignments,
             filter,
             conflict,
+            row_count,
+            element_source: None,
             ..planned.clone()
         };
         planned.device_form =

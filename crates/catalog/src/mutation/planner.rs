@@ -89,9 +89,8 @@ impl BoundStatement<'_> {
         Ok((plan.create_outline(&parameters), parameters))
     }
 
-    /// A statement that names one row by conditions that a device can evaluate must find it, and an
-    /// insert must have a row to insert.
-    pub fn choose_row_count(&self) -> Option<RowCount> {
+    /// The relations of which the conditions select at most one row.
+    pub fn list_unique_relations(&self) -> Vec<usize> {
         let mut unique = Vec::new();
         while let Some(&relation) = self.block.relations.iter().find(|&&source| {
             let table = self.binder.relations[source].table;
@@ -102,6 +101,13 @@ impl BoundStatement<'_> {
         }) {
             unique.push(relation);
         }
+        unique
+    }
+
+    /// A statement that names one row by conditions that a device can evaluate must find it, and an
+    /// insert must have a row to insert.
+    pub fn choose_row_count(&self) -> Option<RowCount> {
+        let unique = self.list_unique_relations();
         match self.action {
             Action::Update | Action::Delete => (!unique.contains(&TARGET)).then_some(RowCount::Any),
             Action::Call if self.block.relations.is_empty() && self.block.conjuncts.is_empty() => {
@@ -109,12 +115,18 @@ impl BoundStatement<'_> {
             }
             Action::Call => Some(RowCount::AtLeastOne),
             Action::Insert
-                if unique.len() == self.block.relations.len() || self.plan("", None).has_key() =>
+                if unique.len() == self.block.relations.len() && !self.binder.has_unknown_rows
+                    || self.plan("", None).has_key() =>
             {
                 None
             }
             Action::Insert => Some(RowCount::AtLeastOne),
         }
+    }
+
+    /// Each call has an element in `arguments`.
+    pub fn is_guard_only(&self) -> bool {
+        self.action == Action::Call && self.arguments.is_empty()
     }
 
     pub fn plan(&self, sql: &str, row_count: Option<RowCount>) -> Statement {
@@ -130,6 +142,9 @@ impl BoundStatement<'_> {
             row_count,
             listed_keys: Vec::new(),
             is_row_count_declared: false,
+            element_source: None,
+            rejection_code: None,
+            is_guard_only: self.is_guard_only(),
             filter: None,
             conflict: None,
             device_form: None,

@@ -3,6 +3,7 @@
 use muster_plan::Type;
 use sqlparser::tokenizer::Token;
 
+use super::with_clauses::lower_with_clause;
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::Result;
 use crate::schema::{ColumnDefault, Schema};
@@ -17,7 +18,9 @@ pub(crate) fn parse_mutation(
     source: &DefinitionSource,
 ) -> Result<ParsedDefinition> {
     let source = DefinitionSource { sql: replace_calls(&source.sql), ..source.clone() };
-    let mut definition = ParsedDefinition::parse(&source, Vec::new())?;
+    let mut definition = ParsedDefinition::parse_replaced(&source, &|text, count| {
+        lower_with_clause(schema, count, text)
+    })?;
     definition.is_mutation = true;
     if has_subject_default(schema, &definition) && find_parameter(&definition).is_none() {
         definition.parameter_names.push(SUBJECT_PARAMETER.to_owned());

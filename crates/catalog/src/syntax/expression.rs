@@ -369,7 +369,7 @@ impl Converter {
         Ok(NodeKind::Call(name.to_owned(), arguments))
     }
 
-    fn convert_type(&mut self, data_type: &ast::DataType) -> Result<TypeName> {
+    pub(super) fn convert_type(&mut self, data_type: &ast::DataType) -> Result<TypeName> {
         use ast::ArrayElemTypeDef::{Qualified, SquareBracket};
         let (element, is_array) = match data_type {
             ast::DataType::Array(SquareBracket(element, _) | Qualified(element, _)) => {

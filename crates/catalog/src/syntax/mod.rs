@@ -3,6 +3,7 @@
 //! `sqlparser` accepts many dialects at once, so its tree is converted to this one through an
 //! allowlist. Identifiers are folded, and the depth of a tree is at most [`DEPTH_MAX`].
 
+mod elements;
 mod expression;
 mod operators;
 mod query_forms;
@@ -21,6 +22,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
+pub(crate) use self::elements::ElementTable;
 use crate::diagnostic::{Problem, Result};
 use crate::source::{StatementText, fold_identifier, split_statements};
 
@@ -193,6 +195,8 @@ pub(crate) struct FromItem {
     pub constraint: JoinConstraint,
     /// With one, `name` is empty.
     pub subquery: Option<Box<FromSubquery>>,
+    /// With one, `name` is empty too. Only a mutation has one.
+    pub elements: Option<Box<ElementTable>>,
 }
 
 #[derive(Clone, Debug)]
@@ -207,7 +211,7 @@ pub(crate) struct FromSubquery {
 impl FromItem {
     pub fn new(line: usize, name: Vec<String>, alias: Option<String>) -> Self {
         let constraint = JoinConstraint::NewTree;
-        Self { line, name, alias, is_left_join: false, constraint, subquery: None }
+        Self { line, name, alias, is_left_join: false, constraint, subquery: None, elements: None }
     }
 
     fn from_subquery(line: usize, alias: String, subquery: FromSubquery) -> Self {
@@ -271,9 +275,14 @@ pub(crate) struct ConflictClause {
 /// Also records the statement's tables in `text`, including those in unsupported expressions.
 pub(crate) fn parse_statement(text: &mut StatementText) -> Result<Statement> {
     text.remove_returning();
-    let tree = run_parser(text, Parser::parse_statement)?;
+    let tree = parse_tree(text)?;
     let is_query = matches!(tree, ast::Statement::Query(_));
-    let mut converter = Converter { line: text.get_line(0), is_query, ..Converter::default() };
+    let mut converter = Converter {
+        line: text.get_line(0),
+        is_query,
+        had_with_clause: text.had_with_clause,
+        ..Converter::default()
+    };
     let statement = converter.convert_statement(&tree)?;
     let _: ControlFlow<()> = ast::visit_relations(&tree, |name| {
         text.table_names.extend(converter.convert_name(name).map(|name| (name, converter.line)));
@@ -281,6 +290,10 @@ pub(crate) fn parse_statement(text: &mut StatementText) -> Result<Statement> {
     });
     text.rewritten_names = converter.rewritten_names;
     Ok(statement)
+}
+
+pub(crate) fn parse_tree(text: &StatementText) -> Result<ast::Statement> {
+    run_parser(text, Parser::parse_statement)
 }
 
 /// Parses a column default or an index predicate, as PostgreSQL prints them.
@@ -355,6 +368,7 @@ struct Converter {
     line: usize,
     depth: usize,
     is_query: bool,
+    had_with_clause: bool,
     greatest_depth: usize,
     /// Those in FROM, with every copy of a WITH query.
     subquery_count: usize,

@@ -8,8 +8,7 @@ use super::{
 use crate::diagnostic::Result;
 
 const FOREIGN_CLAUSE: &str = "a clause of another SQL dialect";
-pub(super) const MUTATION_WITH_FIX: &str =
-    "write each change as its own statement, and use a join, IN or EXISTS for a SELECT";
+pub(super) const MUTATION_WITH_FIX: &str = "move it to the start of a mutation's statement";
 const REMOVE_FIX: &str = "remove it";
 
 impl Converter {
@@ -99,7 +98,7 @@ impl Converter {
                 "combine the conditions with OR, EXISTS or NOT EXISTS",
             )),
             ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) => {
-                Err(self.create_refusal("WITH in a mutation", MUTATION_WITH_FIX))
+                Err(self.create_refusal("a change in this position", MUTATION_WITH_FIX))
             }
             _ => Err(self.create_refusal("this kind of query", "write a plain SELECT")),
         }
@@ -107,7 +106,7 @@ impl Converter {
 
     fn convert_values(&mut self, values: &ast::Values) -> Result<Select> {
         let [row] = values.rows.as_slice() else {
-            let fix = "write one statement per row: each must affect exactly one";
+            let fix = "write one statement per row, or pass arrays: INSERT ... SELECT ... FROM unnest(:ids::uuid[])";
             return Err(self.create_refusal("VALUES with several rows", fix));
         };
         let nodes = self.convert_list(&row.content)?.into_iter();
@@ -230,8 +229,11 @@ impl Converter {
     }
 
     fn convert_table(&mut self, factor: &ast::TableFactor) -> Result<FromItem> {
+        if let Some(item) = self.convert_element_table(factor)? {
+            return Ok(item);
+        }
         if let ast::TableFactor::Derived { lateral, subquery, alias, .. } = factor
-            && self.is_query
+            && (self.is_query || self.had_with_clause || self.depth == 0)
         {
             let subquery = self.convert_from_subquery(subquery, alias.as_ref(), *lateral)?;
             let alias = alias.as_ref().map(|own| self.convert_identifier(&own.name));

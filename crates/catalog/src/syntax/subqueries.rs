@@ -20,7 +20,7 @@ pub(super) struct CommonTable {
 impl Converter {
     pub(super) fn convert_with(&mut self, with: &ast::With) -> Result<()> {
         self.advance_to(with.with_token.0.span);
-        self.refuse_if(!self.is_query, "WITH in a mutation", MUTATION_WITH_FIX)?;
+        self.refuse_if(!self.is_query, "WITH in this position", MUTATION_WITH_FIX)?;
         let fix = "select the rows of the whole tree, and follow the links in the application";
         self.refuse_if(with.recursive, "WITH RECURSIVE", fix)?;
         self.refuse_if(self.depth > 0, "WITH in a subquery", "move it to the start of the query")?;

@@ -6,6 +6,7 @@ mod annotations;
 mod derived_queries;
 mod exactness;
 mod guard_order;
+mod mutation_sources;
 mod mutations;
 mod policies;
 mod public_operands;

@@ -11,7 +11,7 @@ const QUERIES: &str = include_str!("../applications/cards/queries.sql");
 
 /// A device that has all rows can prove the effect of those up to `PROVABLE_COUNT`, and guesses the
 /// effect of those up to `PREDICTED_COUNT`.
-const MUTATIONS: &str = include_str!("../applications/cards/mutations.sql");
+pub const MUTATIONS: &str = include_str!("../applications/cards/mutations.sql");
 const PROVABLE_COUNT: usize = 5;
 const PREDICTED_COUNT: usize = 10;
 
@@ -25,7 +25,7 @@ fn bind_sql(sql: &str, values: &Json) -> String {
 }
 
 /// The rows of each query after `sql`, which is rolled back and which no constraint rejects.
-fn compute_results(cluster: &Cluster, sql: &str) -> Json {
+pub fn compute_results(cluster: &Cluster, sql: &str) -> Json {
     let results = split_definitions(QUERIES).into_iter().map(|query| {
         let sql = bind_sql(&query.sql, &json!({}));
         format!("'{}', (SELECT coalesce(jsonb_agg(r), '[]') FROM ({sql}) AS r)", query.name)
@@ -36,6 +36,28 @@ fn compute_results(cluster: &Cluster, sql: &str) -> Json {
         Vec::from_iter(results).join(", ")
     ));
     serde_json::from_str(output.lines().last().unwrap()).unwrap()
+}
+
+/// A node with `mutations_sql`, and a device that is subscribed to every query.
+pub fn start_cards(mutations_sql: &str) -> (Cluster, DeviceProcess) {
+    let mut cluster = Cluster::start(0);
+    cluster.run_sql(SCHEMA);
+    expect_success(cluster.try_deployment(QUERIES, mutations_sql, &["--keep-old"]));
+    cluster.add_node(|_| {});
+    let mut device = DeviceProcess::start(cluster.get_device_options(1));
+    split_definitions(QUERIES).iter().for_each(|query| device.subscribe(&query.name, json!({})));
+    (cluster, device)
+}
+
+pub fn wait_for_results(device: &mut DeviceProcess, expected: &Json) {
+    device.wait_until(&format!("the results are {expected}"), |device, _| {
+        expected.as_object().unwrap().iter().all(|(name, rows)| {
+            let result = device.get_result(name);
+            result["rows"] == *rows
+                && result["is_awaiting_confirmation"] == false
+                && result["status"] == "current"
+        })
+    });
 }
 
 /// Makes offline calls of the definitions with `indexes`. Results must be right after the first
@@ -61,16 +83,6 @@ fn run_history(
         }
     }
     cluster.run_sql(&format!("BEGIN; {reset_sql} COMMIT"));
-    let wait_for_results = |device: &mut DeviceProcess, expected: &Json| {
-        device.wait_until(&format!("the results are {expected}"), |device, _| {
-            expected.as_object().unwrap().iter().all(|(name, rows)| {
-                let result = device.get_result(name);
-                result["rows"] == *rows
-                    && result["is_awaiting_confirmation"] == false
-                    && result["status"] == "current"
-            })
-        });
-    };
     wait_for_results(device, &compute_results(cluster, ""));
     device.set_online(false);
     let definitions = split_definitions(MUTATIONS);
@@ -124,12 +136,7 @@ fn run_history(
 
 #[test]
 fn generated_histories_show_and_store_what_postgresql_does() {
-    let mut cluster = Cluster::start(0);
-    cluster.run_sql(SCHEMA);
-    expect_success(cluster.try_deployment(QUERIES, MUTATIONS, &["--keep-old"]));
-    cluster.add_node(|_| {});
-    let mut device = DeviceProcess::start(cluster.get_device_options(1));
-    split_definitions(QUERIES).iter().for_each(|query| device.subscribe(&query.name, json!({})));
+    let (cluster, mut device) = start_cards(MUTATIONS);
     let seed = std::env::var("MUSTER_TEST_SEED").map_or(1, |seed| seed.parse().unwrap());
     let rng = &mut StdRng::seed_from_u64(seed);
     let definition_count = split_definitions(MUTATIONS).len();

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use muster_client::{Client, Options, QueryResult, QueryStatus, Row};
+use muster_client::{Client, Options, QueryResult, QueryStatus, Row, Transaction, Verdict};
 
 use crate::dev::DevelopmentCluster;
 use crate::harness::{Json, TIMEOUT, run_muster};
@@ -43,6 +43,7 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
     for step in scenario["steps"].as_array().unwrap() {
         eprintln!("  {step}");
         let get_text = |name: &str| step[name].as_str().unwrap();
+        let get_mutation_id = || step["mutation_id"].as_u64().unwrap();
         let get_hash = || get_text("hash").parse().unwrap();
         let create_content =
             || Vec::from_iter((0..step["size"].as_u64().unwrap()).map(|index| (index % 251) as u8));
@@ -63,6 +64,21 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
             "mutate" => check_error(
                 client.mutate(get_text("mutation"), step["args"].clone()).await.map(drop),
             ),
+            "run_transaction" => {
+                let mut transaction = Transaction::new();
+                for call in step["calls"].as_array().unwrap() {
+                    transaction.mutate(call["mutation"].as_str().unwrap(), call["args"].clone());
+                }
+                check_error(client.run_transaction(&transaction).await.map(drop));
+            }
+            "undo_write" => check_error(client.undo_write(get_mutation_id()).await),
+            "expect_verdict" => {
+                let verdict = match client.wait_for_verdict(get_mutation_id()).await.unwrap() {
+                    Verdict::Rejected(report) => format!("rejected:{}", report.unwrap().code),
+                    verdict => format!("{verdict:?}").to_lowercase(),
+                };
+                assert_eq!(verdict, step["verdict"]);
+            }
             "restart_offline" => {
                 client.close().await;
                 let options = Options { is_online: false, ..options.clone() };

@@ -76,7 +76,10 @@ impl Attachments {
         if Some(verified_id) < self.updated_id.take() {
             self.uploads.request_check();
         }
-        for (id, old_state) in store.list_open_uses(verified_id)? {
+        // An undone write needs its files no more than an acknowledged one.
+        let undone =
+            queue.load_undone_ids(verified_id)?.into_iter().map(|id| (id, UseState::Pending));
+        for (id, old_state) in store.list_open_uses(verified_id)?.into_iter().chain(undone) {
             let state = match (queue.load_use_state(id)?, old_state) {
                 (Some(UseState::Accepted), _) if id > verified_id => UseState::Pending,
                 (Some(state), _) => state,

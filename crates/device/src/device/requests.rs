@@ -155,6 +155,11 @@ impl Device {
                 self.require_signed_in()?;
                 self.run_with_disk_space(|device| device.writes.request_discard(id))?
             }
+            Request::UndoWrite(id) => self.undo_write(id)?,
+            Request::GetVerdict(id) => {
+                self.require_signed_in()?;
+                return self.writes.watch_verdict(id).map(Response::Verdict);
+            }
             Request::Attachment(command) => return self.run_attachment_command(command),
             Request::GetStatus => return self.get_status().map(Response::Status),
             Request::Unsubscribe { name, arguments } => {
@@ -191,7 +196,7 @@ impl Device {
             connection: self.get_connection_status(),
             url: self.link.get_url().map(str::to_owned),
             last_error: self.last_error.clone(),
-            pending_write_count: last_mutation_id - self.writes.get_verdicts().verified_id,
+            pending_write_count: self.writes.count_pending_writes(),
             blocked_write: self
                 .writes
                 .get_blocked_write()

@@ -13,6 +13,14 @@ use crate::queries::Queries;
 use crate::{Error, Event, JsonObject, MUTATION_SIZE_MAX, MutationId, SavedWrite};
 
 impl Device {
+    pub(super) fn undo_write(&mut self, id: MutationId) -> Result<(), Error> {
+        self.require_signed_in()?;
+        let empty = self.run_with_disk_space(|device| device.writes.undo_write(id))?;
+        self.attachments.invalidate_uses();
+        self.update_queries(|queries, _| queries.undo_write(empty));
+        Ok(())
+    }
+
     pub(super) fn save_write(
         &mut self,
         name: &str,

@@ -102,6 +102,13 @@ impl Queries {
         self.is_evidence_outdated |= self.evidence.values().any(|own| own.confirmed.set.is_some());
     }
 
+    /// Removes a write from every query. `empty` is what the write log has in its place.
+    pub fn undo_write(&mut self, empty: Mutation) {
+        self.overlay.undo_mutation(empty);
+        let derived = self.by_id.values_mut().filter_map(|query| query.derived.as_mut());
+        derived.for_each(|own| own.restart_evaluation());
+    }
+
     fn record_written_tables(&mut self, mutation: &Mutation) {
         for table in mutation.plan.statements.iter().filter_map(|own| own.get_table()) {
             let last_id = self.last_write_ids.entry(table.name.clone());

@@ -412,9 +412,11 @@ impl Queue {
         if self.connection.prepare_cached(sql)?.exists([id])? {
             return Ok(Some(UseState::Reported));
         }
-        let mut statement =
-            self.connection.prepare_cached("SELECT is_rejected FROM mutations WHERE id = ?")?;
-        let is_rejected = statement.query_row([id], |row| row.get(0)).optional()?;
+        let mut statement = self
+            .connection
+            .prepare_cached("SELECT is_rejected OR plan_id = ? FROM mutations WHERE id = ?")?;
+        let is_rejected =
+            statement.query_row((super::UNDONE_PLAN_ID.0, id), |row| row.get(0)).optional()?;
         Ok(is_rejected.map(
             |is_rejected| if is_rejected { UseState::Acknowledged } else { UseState::Accepted },
         ))

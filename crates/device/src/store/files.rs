@@ -55,7 +55,9 @@ pub fn delete_encrypted_store(
     });
     match opened {
         Some(Ok((queue, state))) if !discards_writes => {
-            let pending_write_count = state.last_id - state.verdicts.verified_id;
+            let verified_id = state.verdicts.verified_id;
+            let pending_write_count =
+                state.last_id - verified_id - queue.load_undone_ids(verified_id)?.len() as u64;
             let rejection_count = queue.count_rejections()?;
             if pending_write_count + rejection_count > 0 {
                 return Err(Error::StoreHasWrites { pending_write_count, rejection_count });

@@ -26,6 +26,7 @@ mod segments;
 mod sets;
 mod shown_positions;
 mod shown_writes;
+mod undone_writes;
 mod verdicts;
 mod wal;
 
@@ -44,6 +45,7 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 pub(crate) use sets::{PageData, PageEdit, SetId, SetRecord};
 pub(crate) use shown_positions::ShownState;
+pub(crate) use undone_writes::{UNDONE_PLAN_ID, create_undone_mutation};
 pub(crate) use verdicts::{VerdictRecords, Verdicts};
 
 use crate::Error;

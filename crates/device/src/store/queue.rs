@@ -16,6 +16,7 @@ use super::copies::{COPY_PAGE_COUNT, delete_damaged_bookkeeping, repair_tables};
 use super::damage::{hash_bytes, read_verified_bytes};
 use super::earlier_claims::RecentTokens;
 use super::schema_copy::open_repaired_file;
+use super::undone_writes::{UNDONE_PLAN_ID, create_undone_plan};
 use super::{Format, Verdicts, decode_json, encode_json, prepare_file};
 use crate::{Error, JsonObject, MutationId};
 
@@ -314,7 +315,7 @@ impl Queue {
     }
 
     /// A non-empty prefix of `ids` as the wire carries it, and its size, which stops growing at
-    /// `size_max`. A rejected or damaged mutation goes as a discard, and an expired one as a tombstone.
+    /// `size_max`. A rejected or damaged mutation goes as a discard, and an expired or undone one as a tombstone.
     pub fn load_push(
         &self,
         ids: RangeInclusive<MutationId>,
@@ -328,6 +329,9 @@ impl Queue {
         for id in ids {
             mutations.push(statement.query_row([id], |row| {
                 Ok(match (row.get(0)?, row.get(1)?, read_verified_bytes(row, 2)) {
+                    (_, Some(plan_id), _) if DefinitionId(plan_id) == UNDONE_PLAN_ID => {
+                        PushedMutation::Tombstone
+                    }
                     (false, Some(plan_id), Some(parameters)) => {
                         size += parameters.len();
                         let parameters = parameters.to_vec().into();
@@ -439,6 +443,9 @@ pub(super) fn read_mutations(
 }
 
 fn load_plan(connection: &Connection, id: [u8; 8]) -> Result<Arc<MutationPlan>, Error> {
+    if DefinitionId(id) == UNDONE_PLAN_ID {
+        return Ok(create_undone_plan());
+    }
     connection.query_row_and_then("SELECT json, checksum FROM plans WHERE id = ?", [id], |row| {
         let json = read_verified_bytes(row, 0)
             .ok_or_else(|| Error::from_corruption("a write's plan does not match its checksum"))?;

@@ -1,5 +1,7 @@
 //! The part of the queue's file that records what became of the writes.
 
+use std::ops::RangeInclusive;
+
 use muster_overlay::Mutation;
 use muster_plan::{Name, Type, decode_row, encode_row};
 use muster_protocol::{Receipt, StreamId};
@@ -206,14 +208,21 @@ impl Queue {
         Ok(transaction.commit()?)
     }
 
-    /// A damaged report is repaired from its mutation if possible, and otherwise has the code `damaged`.
     pub fn load_rejections(&self) -> Result<Vec<RejectionReport>, Error> {
+        self.load_reports(0..=i64::MAX.cast_unsigned())
+    }
+
+    /// A damaged report is repaired from its mutation if possible, and otherwise has the code `damaged`.
+    pub fn load_reports(
+        &self,
+        ids: RangeInclusive<MutationId>,
+    ) -> Result<Vec<RejectionReport>, Error> {
         let mut statement = self.connection.prepare(
             "SELECT mutation_id, stream_id, sequence, name, arguments, arguments_checksum,
                     code, reason, verdict_checksum, parameters, parameters_checksum
-             FROM rejections ORDER BY mutation_id",
+             FROM rejections WHERE mutation_id BETWEEN ? AND ? ORDER BY mutation_id",
         )?;
-        let reports = statement.query_and_then([], |row| {
+        let reports = statement.query_and_then(ids.into_inner(), |row| {
             let mutation_id = row.get(0)?;
             let copy = read_verified_texts(row, 3).and_then(|(name, json)| {
                 Some((name.into(), decode_arguments(json, read_verified_bytes(row, 9))?, false))

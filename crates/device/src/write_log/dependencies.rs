@@ -13,8 +13,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use muster_overlay::{Mutation, MutationImages};
 use muster_plan::{
-    Action, DefinitionId, Expr, MutationPlan, Name, Operand, ROW_SET, RowCount, StatementOutline,
-    Table, Value,
+    Action, DefinitionId, ExpandedWrite, Expr, MutationPlan, Name, Operand, ROW_SET, RowCount,
+    StatementOutline, Table, Value,
 };
 use muster_protocol::ShownRow;
 
@@ -87,7 +87,23 @@ impl Dependencies {
             self.by_mutation.insert(*id, earlier_ids);
         }
         let counts = Vec::from_iter(self.tables.iter().map(|own| own.updated_columns.len()));
-        calls.enumerate().for_each(|(index, call)| self.add_writer(&call, index, &counts));
+        let Some(ExpandedWrite { plan, parameters, origins }) =
+            plan.expand_elements(&mutation.parameters)
+        else {
+            return calls
+                .enumerate()
+                .for_each(|(index, call)| self.add_writer(&call, index, &counts));
+        };
+        // Each element writes its own row.
+        let mutation = &Mutation { id: *id, plan: plan.into(), parameters };
+        for (index, (statement, origin)) in mutation.plan.statements.iter().zip(origins).enumerate()
+        {
+            self.add_writer(
+                &Call { mutation, statement, outline: &outlines[origin], images },
+                index,
+                &counts,
+            );
+        }
     }
 
     /// Adds the writers of the columns that the guard of `call` compares to `earlier_ids`.
@@ -178,8 +194,18 @@ impl Dependencies {
         let is_rejected = self.rejected_ids.contains(&id);
         if is_insert {
             let selector = Arc::new(call.select_inserted_row(table));
+            // A key that the statement assigns can be any row's, unlike one that the server generates.
+            let is_assigned =
+                |&own: &usize| call.outline.assigned_columns.contains(&table.columns[own].name);
+            let kind = match selector.key.is_none()
+                && table.key.iter().all(is_assigned)
+                && statement.element_source.is_some()
+            {
+                true => WriterKind::KeylessUpsert,
+                false => WriterKind::KeylessInsert,
+            };
             for name in statement.iter_inserted_columns().chain([&ROW_SET.into()]) {
-                add_to_log(name, WriterKind::KeylessInsert, &selector, false);
+                add_to_log(name, kind, &selector, false);
             }
             let writers = selector.key.clone().map(|key| rows.entry(key).or_default());
             if let Some(writers) = writers.filter(|own| !is_rejected || own.insert.is_none()) {

@@ -6,9 +6,12 @@ mod pending;
 mod push_window;
 mod row_selectors;
 mod streams;
+mod undo;
 mod upload;
 mod verdicts;
 mod writer_chains;
+
+use std::collections::BTreeSet;
 
 use dependencies::Dependencies;
 use muster_overlay::{Mutation, MutationImages};
@@ -37,7 +40,13 @@ pub(crate) struct WriteLog {
     upload: Upload,
     /// The last mutation of each large push without a verdict. A repetition ends there too, whatever
     /// was written since, so it has the same bytes and its transfer resumes.
-    large_push_ends: std::collections::BTreeSet<MutationId>,
+    large_push_ends: BTreeSet<MutationId>,
+    /// No node has a later mutation. An earlier opening, or a copy of the store, may have sent all of its own.
+    sent_id: MutationId,
+    /// It has those after `verdicts.verified_id`.
+    undone_ids: BTreeSet<MutationId>,
+    /// The pending mutations that get an [`Event::Verdict`].
+    watched_ids: BTreeSet<MutationId>,
     random: Random,
     /// Covers the mutations after `verdicts.verified_id`.
     dependencies: Dependencies,
@@ -63,6 +72,9 @@ impl WriteLog {
             received_position: Position::default(),
             upload: Upload::default(),
             large_push_ends: Default::default(),
+            sent_id: state.last_id,
+            undone_ids: BTreeSet::new(),
+            watched_ids: BTreeSet::new(),
             random,
             dependencies: Dependencies::default(),
             blocked_write: None,
@@ -130,6 +142,7 @@ impl WriteLog {
             dependencies.add_rejected_dependency(id, rejected_id);
         }
         self.dependencies = dependencies;
+        self.undone_ids = self.queue.load_undone_ids(verified_id)?;
         Ok(())
     }
 }

@@ -1,9 +1,12 @@
 //! What the application can see of, and do about, the writes that have no verdict.
 
+use std::collections::BTreeSet;
+
 use muster_protocol::Wait;
 
 use super::{WriteLog, format_arguments};
-use crate::{BlockedWrite, Error, Event, MutationId, PendingWrite};
+use crate::store::UNDONE_PLAN_ID;
+use crate::{BlockedWrite, Error, Event, MutationId, PendingWrite, Verdict};
 
 impl WriteLog {
     /// Oldest first. In a replay it omits the writes that were rejected or have expired.
@@ -12,6 +15,7 @@ impl WriteLog {
         let stored =
             self.queue.load_mutations(self.verdicts.verified_id + 1..=self.get_last_id())?;
         let mutations = stored.into_iter().filter(|own| !own.is_rejected).map(|own| own.mutation);
+        let mutations = mutations.filter(|own| !self.undone_ids.contains(&own.id));
         let writes = mutations.map(|mutation| PendingWrite {
             mutation_id: mutation.id,
             name: mutation.plan.name.clone(),
@@ -24,10 +28,50 @@ impl WriteLog {
 
     /// Later pushes ask the server to reject the write. An earlier one may still apply it.
     pub fn request_discard(&mut self, id: MutationId) -> Result<(), Error> {
-        if !(self.verdicts.verified_id + 1..=self.get_last_id()).contains(&id) {
+        if !(self.verdicts.verified_id + 1..=self.get_last_id()).contains(&id)
+            || self.undone_ids.contains(&id)
+        {
             return Err(Error::NotPending(id));
         }
         self.queue.save_discard(id)
+    }
+
+    /// Returns `None` for a pending write, whose verdict then becomes an event.
+    pub fn watch_verdict(&mut self, id: MutationId) -> Result<Option<Verdict>, Error> {
+        let verdict = self.load_verdict(id)?;
+        self.watched_ids.extend(verdict.is_none().then_some(id));
+        Ok(verdict)
+    }
+
+    /// Emits the verdicts of the watched writes that now have one.
+    pub(super) fn report_verdicts(&mut self) {
+        let decided_ids = self.watched_ids.range(..=self.verdicts.verified_id);
+        let ids = BTreeSet::from_iter(
+            decided_ids.chain(self.watched_ids.intersection(&self.undone_ids)).copied(),
+        );
+        for mutation_id in ids {
+            // After a failure, the next checkpoint repeats it.
+            if let Ok(Some(verdict)) = self.load_verdict(mutation_id) {
+                self.watched_ids.remove(&mutation_id);
+                self.events.push(Event::Verdict { mutation_id, verdict });
+            }
+        }
+    }
+
+    fn load_verdict(&mut self, id: MutationId) -> Result<Option<Verdict>, Error> {
+        if !(1..=self.get_last_id()).contains(&id) {
+            return Err(Error::UnknownWrite(id));
+        } else if id > self.verdicts.decided_id {
+            return Ok(self.undone_ids.contains(&id).then_some(Verdict::Undone));
+        } else if let Some(report) = self.queue.load_reports(id..=id)?.pop() {
+            return Ok(Some(Verdict::Rejected(Some(report))));
+        }
+        match self.queue.load_mutations(id..=id)?.pop() {
+            Some(stored) if stored.is_rejected => Ok(Some(Verdict::Rejected(None))),
+            Some(stored) if stored.mutation.plan.id == UNDONE_PLAN_ID => Ok(Some(Verdict::Undone)),
+            None if !self.queue.is_unreported(id)? => Err(Error::UnknownWrite(id)),
+            _ => Ok((id <= self.verdicts.verified_id).then_some(Verdict::Applied)),
+        }
     }
 
     pub fn has_undecided_write(&self) -> bool {

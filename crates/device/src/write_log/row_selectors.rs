@@ -163,7 +163,7 @@ impl Call<'_> {
                     .any(|own| own == (column, &self.mutation.parameters[index]))
             })
         };
-        self.statement.action == Action::Call
+        self.statement.action == Action::Call && !self.statement.is_guard_only
             || self.outline.comparisons.iter().filter(|own| self.has_column(own)).any(
                 |comparison| {
                     let uses = self.outline.parameter_uses.iter();

@@ -109,6 +109,7 @@ impl WriteLog {
             let (push, size) =
                 self.load_push(first_id, earlier_end.map_or(end_id, |&id| id.min(end_id)))?;
             let last_id = first_id + push.mutations.len() as u64 - 1;
+            self.sent_id = self.sent_id.max(last_id);
             self.upload.window.record_push(last_id, size);
             self.large_push_ends.extend((size > LARGE_PUSH_SIZE).then_some(last_id));
             for (ids, claims) in self.queue.load_earlier_claims(first_id..=last_id)? {

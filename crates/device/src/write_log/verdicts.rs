@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_protocol::{Receipt, Rejection, StreamCursor};
 
 use super::{WriteLog, format_arguments};
-use crate::store::{StoredMutation, VerdictRecords, Verdicts};
+use crate::store::{StoredMutation, UNDONE_PLAN_ID, VerdictRecords, Verdicts};
 use crate::{Error, Event, JsonObject, MutationId, RejectionReport};
 
 impl WriteLog {
@@ -26,6 +26,8 @@ impl WriteLog {
         let mut lost = Vec::new();
         for (&id, rejection) in rejections {
             match self.queue.load_mutations(id..=id)?.pop() {
+                // Its replay is a tombstone.
+                Some(stored) if stored.mutation.plan.id == UNDONE_PLAN_ID => {}
                 Some(StoredMutation { mutation, is_rejected: false, is_damaged, .. }) => {
                     let call = (mutation.plan.name.clone(), format_arguments(&mutation));
                     let mut report = create_report(id, call, rejection);
@@ -74,6 +76,8 @@ impl WriteLog {
             self.dependencies.clear_mutations();
         }
         self.end_wait(watermark);
+        self.undone_ids.retain(|&id| id > watermark);
+        self.report_verdicts();
         Ok(records.reports)
     }
 

@@ -63,8 +63,12 @@ pub(crate) struct BoundStatement {
 impl BoundMutation {
     pub fn new(plan: Arc<MutationPlan>, tables: &mut Tables) -> Self {
         let statements = Vec::from_iter(
-            (plan.statements.iter().map(Statement::get_device_form))
-                .map(|statement| BoundStatement::new(statement, &plan.parameters, tables)),
+            (plan
+                .statements
+                .iter()
+                .filter(|own| !own.is_guard_only)
+                .map(Statement::get_device_form))
+            .map(|statement| BoundStatement::new(statement, &plan.parameters, tables)),
         );
         let unpredicted = statements.iter().filter(|own| {
             own.plan.action == Action::Call

@@ -302,6 +302,9 @@ impl Reader<'_> {
             if self.is_at(position - 2, &["excluded"]) {
                 let values = self.inserted_values.iter().filter(|(own, _)| *own == name);
                 let positions = values.flat_map(|(_, value)| value.clone());
+                if positions.clone().any(|own| self.is_column(own)) {
+                    operands.inserted_parameters.extend(&self.derived_parameters);
+                }
                 operands.inserted_parameters.extend(self.list_parameters(positions));
                 relations.clear();
             } else if let Some(&index) = context.visible.iter().find(has_alias) {

@@ -96,6 +96,7 @@ impl Reader<'_> {
             operands: names.chain(operands.indirect_names).collect(),
             parameters: parameters.collect(),
         };
+        self.derived_parameters.extend(&table.parameters);
         self.derived_tables.push(table);
     }
 

@@ -132,7 +132,7 @@ BEGIN
     PERFORM muster.assume_role(nullif(mutation.statements -> 0 -> 'role', 'null'));
     FOR position IN 1 .. cardinality(mutation.texts) LOOP
         statement := mutation.statements -> (position - 1);
-        written_rows := CASE statement ->> 'action'
+        written_rows := CASE statement ->> 'action' WHEN 'Guard' THEN '[]'
             WHEN 'Call' THEN jsonb_build_array(jsonb_build_object('call', mutation.texts[position])) END;
         returns_rows := records_effects AND statement -> 'has_unknown_targets' = 'true' AND written_rows IS NULL;
         -- The keys are recorded as in returned_keys.rs. A statement under a role has none, and may call no function here.
@@ -194,7 +194,7 @@ BEGIN
         mutation.name := statement ->> 'call_name';
         failed_number := statement -> 'call_statement';
     END IF;
-    RETURN muster.report_call(
+    RETURN muster.format_code(statement ->> 'rejection_code') || muster.report_call(
         CASE WHEN key_count IS NULL THEN muster.report_row_count(mutation.name, failed_number, row_count)
              ELSE muster.report_key_count(mutation.name, failed_number, row_count, key_count) END,
         (statement -> 'call_number')::bigint);

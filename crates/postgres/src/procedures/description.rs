@@ -33,13 +33,24 @@ pub(super) fn create_counted_select(source_sql: &str) -> String {
     create_forwarding_select(source_sql, "muster_source")
 }
 
-/// With `-- rows: all`, a query for the number of rows that `statement` must affect. NULL counts as a key,
+/// With `-- rows: all` or counted elements, a query for the number of rows that `statement` must affect. NULL counts as a key,
 /// which no row has. `format_parameter` gives the SQL of the parameter with an index.
 pub(super) fn create_key_count_sql(
     plan: &MutationPlan,
     statement: &Statement,
     format_parameter: impl Fn(usize) -> String,
 ) -> Option<String> {
+    if let Some(source) = statement.element_source.as_ref().filter(|own| own.is_counted) {
+        let lengths = join(&source.parameters, |&index| {
+            let function = match plan.parameters[index].value_type {
+                Type::Json => "json_array_length",
+                Type::Jsonb => "jsonb_array_length",
+                _ => "cardinality",
+            };
+            format!("{function} ( {} )", format_parameter(index))
+        });
+        return Some(format!("select coalesce ( greatest ( {lengths} ) , 1 )"));
+    }
     let first_type = &plan.parameters[*statement.listed_keys.first()?].value_type;
     let values = join(&statement.listed_keys, |&index| format_parameter(index));
     let array = match first_type {
@@ -72,7 +83,8 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "has_unknown_targets": !statement.iter_branches().all(Statement::has_key),
         "row_count": statement.row_count,
         "has_conflict_clause": statement.conflict.is_some(),
-        "action": statement.action,
+        // A guard has none of the effects that a call can have.
+        "action": if statement.is_guard_only { json!("Guard") } else { json!(statement.action) },
         "assigned": outline.assigned_columns,
         "unlisted_count": outline.omitted_list.map(|(_, count)| count),
         "written": Vec::from_iter(written.chain(&statement.generated_columns)),
@@ -81,6 +93,9 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
     });
     description["inserted"] = describe_inserted_values(statement, &outline);
+    if let Some(code) = &statement.rejection_code {
+        description["rejection_code"] = json!(code);
+    }
     description["generated"] = json!(statement.generated_columns);
     let arguments = statement.assignments.iter().filter_map(|(column, expr)| match expr {
         Expr::Parameter(index) => Some((&*table?.columns[*column].name, index + 1)),

@@ -16,9 +16,15 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.report_key_count(mutation text, statement integer, row_count bigint, key_count bigint)
 RETURNS text LANGUAGE sql RETURN format('statement %s of %s affected %s rows for a list of %s keys', statement, mutation, row_count, key_count);
 
+-- What precedes the reason of a statement whose rejection has `code` in place of `no_row`. No name in a reason has this separator.
+CREATE OR REPLACE FUNCTION muster.format_code(code text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN coalesce(code || chr(31), '');
+
 -- The rejection for one of Muster's own verdicts, or NULL.
 CREATE OR REPLACE FUNCTION muster.read_verdict(sqlstate text, message text) RETURNS jsonb LANGUAGE sql STABLE
-RETURN CASE WHEN sqlstate IN ('MU000', 'MU001', 'MU002', 'MU003', 'MU004') THEN jsonb_build_object(
+RETURN CASE WHEN sqlstate = 'MU000' AND strpos(message, chr(31)) > 0
+    THEN jsonb_build_object('code', split_part(message, chr(31), 1), 'reason', left(split_part(message, chr(31), 2), 1000))
+    WHEN sqlstate IN ('MU000', 'MU001', 'MU002', 'MU003', 'MU004') THEN jsonb_build_object(
     'code', ('{no_row, many_rows, claims_changed, superseded, dependency_rejected}'::text[])[right(sqlstate, 1)::integer + 1],
     'reason', left(message, 1000), 'detail', CASE WHEN sqlstate <> 'MU000' THEN message END) END;
 

@@ -219,10 +219,13 @@ fn create_mutation_function(
                  END IF;\n"
             );
         }
+        let prefix = (statement.rejection_code.as_ref())
+            .map(|code| format!("muster.format_code({}) || ", quote_literal(code)))
+            .unwrap_or_default();
         if let Some(count_sql) = &key_counts[number - 1] {
             body += &format!(
                 "muster_key_count := ({count_sql});\nIF muster_row_count <> muster_key_count THEN \
-                     {LEAVE_ROLE_SQL}RETURN muster.report_key_count({}, {number}, muster_row_count, muster_key_count); \
+                     {LEAVE_ROLE_SQL}RETURN {prefix}muster.report_key_count({}, {number}, muster_row_count, muster_key_count); \
                  END IF;\n",
                 quote_literal(&plan.name),
             );
@@ -234,7 +237,7 @@ fn create_mutation_function(
         };
         body += &format!(
             "IF muster_row_count {refused_count} THEN \
-                 {LEAVE_ROLE_SQL}RETURN muster.report_row_count({}, {number}, muster_row_count); \
+                 {LEAVE_ROLE_SQL}RETURN {prefix}muster.report_row_count({}, {number}, muster_row_count); \
              END IF;\n",
             quote_literal(&plan.name),
         );

@@ -6,7 +6,7 @@ import type { Session } from './session.ts';
 /** A message at the bottom of the screen. It stays until it is closed or replaced. */
 export interface Toast {
   message: string;
-  /** Makes it the report of a deletion. Without it, the message is an error. */
+  /** Makes it the report of a change. Without it, the message is an error. */
   undo?: () => unknown;
 }
 

@@ -1,6 +1,6 @@
 /** Groups rejected writes by job, and describes them in a technician's terms. */
 
-import type { Client, Rejection } from '@muster/web';
+import { type Client, listCalls, type Rejection } from '@muster/web';
 import { useRejections } from '@muster/web/react';
 
 import { useApp } from './context.ts';
@@ -42,10 +42,17 @@ const ENTERED_ARGUMENTS = {
 /** These need only a job in the technician's region. */
 const REGION_MUTATIONS = ['create_note', 'create_follow_up_job', 'add_job_image'];
 
+/** By the codes of `-- else reject:`. */
+const EXPLANATIONS: Record<string, string> = {
+  entry_changed: 'The entry was changed or deleted before your work arrived.',
+  job_reassigned: 'The job was reassigned or changed before your work arrived.',
+  no_stock_record: 'Your depot has no stock record for this part.',
+};
+
 function explainRejection({ code, mutation, reason }: Rejection): string {
   if (code === 'no_row' && mutation === 'log_part') {
     return reason.startsWith('statement 2 ')
-      ? 'Your depot has no stock record for this part.'
+      ? EXPLANATIONS.no_stock_record!
       : 'The job or the part was deleted, or the job left your region.';
   }
   if (code === 'no_row' && REGION_MUTATIONS.includes(mutation)) {
@@ -54,10 +61,8 @@ function explainRejection({ code, mutation, reason }: Rejection): string {
   if (code === 'no_row' && /^(edit|delete)_note$/.test(mutation)) {
     return 'The note was changed or deleted before your work arrived.';
   }
-  if (code === 'no_row' && /^(delete_job_image|remove_part_usage)$/.test(mutation)) {
-    return 'The entry was changed or deleted before your work arrived.';
-  }
-  if (code === 'no_row') return 'The job was reassigned or changed before your work arrived.';
+  const explanation = EXPLANATIONS[code === 'no_row' ? 'job_reassigned' : code];
+  if (explanation) return explanation;
   if (code === 'dependency_rejected') return 'A change depended on an earlier, rejected one.';
   if (code === 'claims_changed') return 'Your depot or region changed before your work arrived.';
   if (code === 'discarded') return 'You discarded a change before the server could save it.';
@@ -73,8 +78,11 @@ export function useRejectedWork(): RejectedWork[] {
   // A follow-up job that was never created takes no note, so its work belongs to its parent.
   const parents = new Map<string, WriteTarget>();
   for (const rejection of useRejections()) {
-    const { mutationId, mutation, code } = rejection;
-    const values = rejection.arguments as Record<string, string | null>;
+    const { mutationId, code } = rejection;
+    // The first call of a transaction says what it is about.
+    const calls = listCalls(rejection);
+    const { mutation, args } = calls[0] ?? { mutation: rejection.mutation, args: {} };
+    const values = args as Record<string, string | null>;
     const target: WriteTarget = findWriteTarget(localState, mutationId) ?? {
       jobId: values.parent_job_id ?? values.job_id ?? '',
       jobLabel: 'Earlier work',
@@ -85,9 +93,11 @@ export function useRejectedWork(): RejectedWork[] {
     const lines = Object.entries(ENTERED_ARGUMENTS).flatMap(([name, prefix]) =>
       values[name] ? prefix + values[name] : [],
     );
+    lines.push(...calls.flatMap((call) => (call.args.labels ?? []) as string[]));
     if (values.outcome) lines.push(`Outcome: ${formatLabel(values.outcome)}`);
     const work = workByJob.get(jobId) ?? { jobId, jobLabel, writes: [], acceptsNote: jobId !== '' };
-    if (code === 'no_row' && REGION_MUTATIONS.includes(mutation) && jobId === target.jobId) {
+    const isJobGone = code === 'no_row' && REGION_MUTATIONS.includes(rejection.mutation);
+    if (isJobGone && jobId === target.jobId) {
       work.acceptsNote = false;
     }
     workByJob.set(jobId, work);

@@ -1,4 +1,4 @@
-import type { ArgumentsOf, Client, MusterError, Mutation } from '@muster/web';
+import type { ArgumentsOf, Client, MusterError, Mutation, SavedWrite } from '@muster/web';
 import { useClient } from '@muster/web/react';
 
 import { useApp } from './context.ts';
@@ -41,11 +41,11 @@ export async function deleteDecidedTargets(client: Client, state: LocalState): P
   await state.deleteValues(keys.filter((key) => !neededKeys.has(key)));
 }
 
-export function useWrite(target: WriteTarget): Write {
-  const client = useClient();
+/** Reports the failure of a write, or records its target. It resolves to the id of a saved one. */
+export function useWriteTracker(target: WriteTarget) {
   const { localState, showToast } = useApp();
-  return async (mutation, values, itemLabel) => {
-    const saved = await client.mutate(mutation, values).catch((error: MusterError) => {
+  return async (write: Promise<SavedWrite>, itemLabel?: string): Promise<number | undefined> => {
+    const saved = await write.catch((error: MusterError) => {
       const message =
         error.code === 'write_outcome_unknown'
           ? 'This may have been saved. Reload the app, and check before you enter it again.'
@@ -53,11 +53,17 @@ export function useWrite(target: WriteTarget): Write {
       console.error(error);
       showToast({ message });
     });
-    if (!saved) return false;
+    if (!saved) return undefined;
     const id = saved.mutationId;
     localState.setValue(getTargetKey(id), [id, { ...target, itemLabel }]).catch(console.error);
-    return true;
+    return id;
   };
+}
+
+export function useWrite(target: WriteTarget): Write {
+  const [client, trackWrite] = [useClient(), useWriteTracker(target)];
+  return async (mutation, values, itemLabel) =>
+    (await trackWrite(client.mutate(mutation, values), itemLabel)) !== undefined;
 }
 
 export function createNoteArguments(

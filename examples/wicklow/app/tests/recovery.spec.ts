@@ -133,6 +133,45 @@ test('the work on a rejected follow-up becomes a note on its parent', async ({
   await expect.poll(() => cluster.runSql(sql)).toEqual([{ job_id: jobId }]);
 });
 
+test('a follow-up, its steps and the hold are undone, applied and rejected together', async ({
+  tablet,
+  office,
+}) => {
+  const page = await signIn(tablet, office, 10);
+  const [jobId, reassignedId] = await listAssignedJobs(office, 10);
+  const findFollowUp = (title: string) => page.locator('[data-job]', { hasText: title });
+  const createFollowUp = async (parentId: string, title: string) => {
+    await openJob(page, parentId);
+    await findButton(page, 'Follow-up').click();
+    await page.getByLabel('Work still needed').fill(title);
+    await page.getByLabel('Further steps').fill('Drain\nRefill');
+    await page.getByLabel('Put this job on hold').check();
+    await findButton(page, 'Create follow-up').click();
+    await expect(findFollowUp(title)).toHaveCount(1);
+  };
+  tablet.network.setConnected(false);
+  await page.reload();
+  await createFollowUp(jobId, 'Joint work 1');
+  await findButton(page, 'Undo').click();
+  await expect(findFollowUp('Joint work 1')).toHaveCount(0);
+  await findButton(page, 'Create follow-up').click();
+  await findButton(page, 'OK').click();
+  await createFollowUp(reassignedId, 'Joint work 2');
+  await reassignToColleague(office, reassignedId);
+  tablet.network.setConnected(true);
+  await waitUntilSynced(page, office, 10);
+
+  const tasks = await office.cluster.runSql(
+    `SELECT label, parent.status FROM job_tasks JOIN jobs ON jobs.id = job_id
+     JOIN jobs AS parent ON parent.id = jobs.parent_job_id
+     WHERE jobs.title LIKE 'Joint work _' ORDER BY step_number`,
+  );
+  const labels = ['Joint work 1', 'Drain', 'Refill'];
+  expect(tasks).toEqual(labels.map((label) => ({ label, status: 'on_hold' })));
+  await page.getByRole('link', { name: 'Rejected' }).click();
+  await expect(page.locator('.rejection')).toContainText(/Joint work 2\s+Drain\s+Refill/);
+});
+
 test('a part without a stock row says so', async ({ tablet, office }) => {
   const page = await signIn(tablet, office, 30);
   const [jobId] = await listAssignedJobs(office, 30);

@@ -16,11 +16,13 @@ import kotlinx.coroutines.launch
 import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeoutOrNull
 import uniffi.muster_mobile.Activity
+import uniffi.muster_mobile.CoreCall
 import uniffi.muster_mobile.CoreChange
 import uniffi.muster_mobile.CoreClient
 import uniffi.muster_mobile.CoreException
 import uniffi.muster_mobile.CoreResult
 import uniffi.muster_mobile.CoreValue
+import uniffi.muster_mobile.Verdict as CoreVerdict
 import uniffi.muster_mobile.openClient
 
 typealias BlockedWrite = uniffi.muster_mobile.BlockedWrite
@@ -39,6 +41,19 @@ class MusterException(val code: String, message: String) : Exception(message)
 open class Query<R>(val name: String, val arguments: Map<String, CoreValue>, val createRow: (Row) -> R)
 
 open class Mutation(val name: String, val arguments: Map<String, CoreValue>)
+
+/** The `mutation` of a pending or rejected write that [Client.runTransaction] has made. */
+const val TRANSACTION_NAME = "\$transaction"
+
+/** What has become of a write. */
+sealed interface Verdict {
+    data object Applied : Verdict
+
+    /** `code` and `reason` are null once the rejection is acknowledged. */
+    data class Rejected(val code: String?, val reason: String?) : Verdict
+
+    data object Undone : Verdict
+}
 
 /** `rowCount` exceeds the size of `rows` for a page or a large set. Pages with equal `revision` fit together. */
 data class QueryResult<R>(
@@ -107,6 +122,20 @@ class Client private constructor(internal val core: CoreClient) {
 
     /** Returns the write's id once it is durable on the device. A cancelled call may still save it. */
     suspend fun mutate(mutation: Mutation): ULong = callCore { core.mutate(mutation.name, mutation.arguments) }
+
+    /** Like [mutate], for one write whose `mutations` are shown, applied and rejected together. */
+    suspend fun runTransaction(mutations: List<Mutation>): ULong =
+        callCore { core.runTransaction(mutations.map { CoreCall(it.name, it.arguments) }) }
+
+    /** Returns once the write has its verdict. It waits for a network, also while the client is set offline. */
+    suspend fun waitForVerdict(mutationId: ULong): Verdict = when (val verdict = callCore { core.waitForVerdict(mutationId) }) {
+        is CoreVerdict.Applied -> Verdict.Applied
+        is CoreVerdict.Rejected -> Verdict.Rejected(verdict.code, verdict.reason)
+        is CoreVerdict.Undone -> Verdict.Undone
+    }
+
+    /** Takes a write back at once. It fails with `cannot_undo` if that may have been sent, or a later write is not undone. */
+    suspend fun undoWrite(mutationId: ULong) = callCore { core.undoWrite(mutationId) }
 
     suspend fun <R> getPage(query: Query<R>, offset: Long, limit: Int): QueryResult<R> {
         require(offset >= 0 && limit >= 0) { "offset $offset and limit $limit must not be negative" }

@@ -32,9 +32,14 @@ suspend fun runScenario(cluster: Cluster, scenario: JsonObject) = coroutineScope
                 results[getText("query")] = client.subscribe(Query(getText("query"), mapOf(), ::formatRow)).stateIn(this)
             "preload" -> preloads.add(client.preloadQuery(Query(getText("query"), mapOf(), ::formatRow)))
             "set_online" -> client.setOnline(step["online"].asBoolean)
-            "mutate" -> {
-                val arguments = step["args"].asJsonObject.entrySet().associate { it.key to encodeArgument(it.value) }
-                assertEquals(step["error"]?.asString, getErrorCode { client.mutate(Mutation(getText("mutation"), arguments)) })
+            "mutate" -> assertEquals(step["error"]?.asString, getErrorCode { client.mutate(createMutation(step)) })
+            "run_transaction" -> assertEquals(step["error"]?.asString, getErrorCode {
+                client.runTransaction(step["calls"].asJsonArray.map { createMutation(it.asJsonObject) })
+            })
+            "undo_write" -> assertEquals(step["error"]?.asString, getErrorCode { client.undoWrite(step["mutation_id"].asLong.toULong()) })
+            "expect_verdict" -> {
+                val verdict = client.waitForVerdict(step["mutation_id"].asLong.toULong())
+                assertEquals(getText("verdict"), if (verdict is Verdict.Rejected) "rejected:${verdict.code}" else "$verdict".lowercase())
             }
             "restart_offline" -> {
                 closeClient()
@@ -75,8 +80,14 @@ suspend fun getErrorCode(call: suspend () -> Unit): String? =
 
 private fun createContent(size: Int) = ByteArray(size) { (it % 251).toByte() }
 
-private fun encodeArgument(value: JsonElement) =
-    if (value.asJsonPrimitive.isNumber) Codecs.long.encode(value.asLong) else Codecs.text.encode(value.asString)
+private fun createMutation(call: JsonObject) =
+    Mutation(call["mutation"].asString, call["args"].asJsonObject.entrySet().associate { it.key to encodeArgument(it.value) })
+
+private fun encodeArgument(value: JsonElement): CoreValue = when {
+    value.isJsonArray -> CoreValue.Elements(value.asJsonArray.map(::encodeArgument))
+    value.asJsonPrimitive.isNumber -> Codecs.long.encode(value.asLong)
+    else -> Codecs.text.encode(value.asString)
+}
 
 private fun listFlags(result: QueryResult<String>) = listOfNotNull(
     "incomplete".takeUnless { result.isComplete },

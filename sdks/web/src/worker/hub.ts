@@ -74,7 +74,7 @@ type Line =
   | { event: 'notification'; change: ResultChange }
   | { event: 'replay'; mutation_count: number }
   | { event: 'rejection_withdrawn'; mutation_id: number }
-  | { event: 'connection' | 'download' | 'blocked' }
+  | { event: 'connection' | 'download' | 'blocked' | 'verdict' }
   | {
       event: 'rejection';
       mutation_id: number;

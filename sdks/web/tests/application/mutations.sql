@@ -20,3 +20,13 @@ DELETE FROM readings WHERE id = :id AND owner_id = :auth_owner_id;
 
 -- name: add_photo
 INSERT INTO photos (id, owner_id, hash) VALUES (:id, :auth_owner_id, :hash);
+
+-- name: create_items
+INSERT INTO items (id, owner_id, title, counter)
+SELECT id, :auth_owner_id, title, 0 FROM unnest(:ids::bigint[], :titles::text[]) AS item (id, title);
+
+-- name: decrement_counter
+-- else reject: not_your_item
+SELECT 1 FROM items WHERE id = :id AND owner_id = :auth_owner_id;
+-- else reject: counter_is_zero
+UPDATE items SET counter = counter - 1 WHERE id = :id AND owner_id = :auth_owner_id AND counter > 0;

@@ -300,6 +300,7 @@ impl<'a> LoggedClient<'a> {
             Event::Download { .. }
             | Event::Attachment(_)
             | Event::Blocked(_)
+            | Event::Verdict { .. }
             | Event::RejectionWithdrawn { .. } => {}
             Event::Connection(status) => self.handle_connection_status(status).await?,
         }

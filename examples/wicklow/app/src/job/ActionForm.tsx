@@ -1,11 +1,13 @@
-import { useQuery } from '@muster/web/react';
+import { useClient, useQuery } from '@muster/web/react';
 import type { ReactNode } from 'react';
 
 import { DiscardButton, Form, RequiredText, TEXT_LENGTH_MAX } from '../components/forms.tsx';
+import { useApp } from '../context.ts';
 import { formatLabel } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
+import { useWriteTracker } from '../writes.ts';
 import { formatDraft } from './drafts.ts';
-import { type Job, useJobWrite } from './job.ts';
+import { createJobTarget, type Job, useJobWrite } from './job.ts';
 import { SaveAsNoteButton } from './SaveAsNoteButton.tsx';
 
 const OUTCOMES = ['completed', 'temporary_repair', 'no_fault_found', 'no_access'] as const;
@@ -22,6 +24,10 @@ export interface ActionDraft {
   text?: string;
   /** Absent until the technician picks one. */
   outcome?: Outcome;
+  /** The further steps of a follow-up, one on each line. */
+  steps?: string;
+  /** The job is put on hold together with the creation of its follow-up. */
+  holdsJob?: boolean;
 }
 
 /** Another tab or the office can change the job while the form is open. */
@@ -40,8 +46,10 @@ export function ActionForm(props: {
   setDraft: (draft?: ActionDraft) => void;
 }): ReactNode {
   const { job, draft, setDraft } = props;
-  const { action, text = '', outcome = 'completed' } = draft;
-  const write = useJobWrite(job);
+  const { action, text = '', outcome = 'completed', steps = '' } = draft;
+  const [client, { showToast }] = [useClient(), useApp()];
+  const [write, trackWrite] = [useJobWrite(job), useWriteTracker(createJobTarget(job))];
+  const canHold = job.status === 'assigned' || job.status === 'in_progress';
   const hasIncompleteTasks = useQuery(queries.myJobTasks).rows.some(
     (task) => task.job_id === job.id && task.is_required && !task.completed_at,
   );
@@ -60,7 +68,7 @@ export function ActionForm(props: {
       if (isSaved) location.assign('#/jobs');
       return isSaved;
     }
-    return write(mutations.createFollowUpJob, {
+    const followUp = {
       job_id: crypto.randomUUID(),
       parent_job_id: job_id,
       priority: 3,
@@ -69,7 +77,29 @@ export function ActionForm(props: {
       occurred_at,
       task_id: crypto.randomUUID(),
       task_label: text,
-    });
+    };
+    const labels = steps.split('\n').filter((label) => label.trim() !== '');
+    const holdsJob = canHold && draft.holdsJob;
+    if (labels.length === 0 && !holdsJob) return write(mutations.createFollowUpJob, followUp);
+    const mutationId = await trackWrite(
+      client.runTransaction((transaction) => {
+        transaction.mutate(mutations.createFollowUpJob, followUp);
+        const task_ids = labels.map(() => crypto.randomUUID());
+        transaction.mutate(mutations.addFollowUpTasks, {
+          job_id: followUp.job_id,
+          task_ids,
+          labels,
+        });
+        if (holdsJob) transaction.mutate(mutations.holdJob, { job_id, hold_reason: text });
+      }),
+    );
+    if (mutationId === undefined) return false;
+    // With a connection, it is sent at once.
+    if (client.getStatus().connection !== 'connected') {
+      const undo = () => client.undoWrite(mutationId).then(() => setDraft(draft), showToast);
+      showToast({ message: 'Follow-up created.', undo });
+    }
+    return true;
   };
 
   return (
@@ -98,6 +128,26 @@ export function ActionForm(props: {
           onChange={({ target }) => setDraft({ ...draft, text: target.value })}
         />
       </label>
+      {action === 'followUp' && (
+        <label>
+          Further steps, one on each line
+          <textarea
+            maxLength={TEXT_LENGTH_MAX}
+            value={steps}
+            onChange={({ target }) => setDraft({ ...draft, steps: target.value })}
+          />
+        </label>
+      )}
+      {action === 'followUp' && canHold && (
+        <label className="row">
+          <input
+            type="checkbox"
+            checked={draft.holdsJob ?? false}
+            onChange={({ target }) => setDraft({ ...draft, holdsJob: target.checked })}
+          />
+          Put this job on hold
+        </label>
+      )}
       <div className="actions">
         <button className="primary" disabled={Boolean(refusal)}>
           {FORMS[action].submit}

@@ -19,6 +19,7 @@ type Draft =
       action?: string;
       outcome?: string;
       text?: string;
+      steps?: string;
       body?: string;
       isVisible?: boolean;
       original?: { is_customer_visible?: boolean | undefined };
@@ -48,7 +49,8 @@ export function useJobDraft<Value extends Draft>(
 }
 
 function getTypedText(draft: Draft): string {
-  return typeof draft === 'string' ? draft : (draft.text ?? draft.body ?? '');
+  if (typeof draft === 'string') return draft;
+  return (draft.text ?? draft.body ?? '') + (draft.steps ? `\n${draft.steps}` : '');
 }
 
 /** The text of a note that replaces `draft`. A reading needs the `itemLabel` of its step. */

@@ -8,6 +8,7 @@ public typealias PendingWrite = MusterCore.PendingWrite
 public typealias QueryStatus = MusterCore.QueryStatus
 public typealias Rejection = MusterCore.Rejection
 public typealias SyncStatus = MusterCore.SyncStatus
+public typealias Verdict = MusterCore.Verdict
 
 /// One open store. After ``close()``, calls and streams fail with the code `closed`.
 public final class Client: Sendable {
@@ -61,6 +62,22 @@ public final class Client: Sendable {
     /// Returns the write's id once it is durable on the device. Cancellation does not stop it.
     @discardableResult public func mutate(_ mutation: some Mutation) async throws -> UInt64 {
         try await callCore { try await core.mutate(name: mutation.call.name, arguments: mutation.call.arguments) }
+    }
+
+    /// Like ``mutate(_:)``, for one write whose `mutations` are shown, applied and rejected together.
+    @discardableResult public func runTransaction(_ mutations: [any Mutation]) async throws -> UInt64 {
+        let calls = mutations.map { CoreCall(name: $0.call.name, arguments: $0.call.arguments) }
+        return try await callCore { try await core.runTransaction(calls: calls) }
+    }
+
+    /// Returns once the write has its verdict. It waits for a network until it is cancelled.
+    public func waitForVerdict(_ mutationId: UInt64) async throws -> Verdict {
+        try await waitForCore { try await self.core.waitForVerdict(mutationId: mutationId) }
+    }
+
+    /// Takes a write back at once. It fails with `cannot_undo` if that may have been sent, or a later write is not undone.
+    public func undoWrite(_ mutationId: UInt64) async throws {
+        try await callCore { try await core.undoWrite(mutationId: mutationId) }
     }
 
     public func getPage<Definition: Query>(_ query: Definition, offset: UInt64, limit: UInt64) async throws -> QueryResult<Definition.Row> {

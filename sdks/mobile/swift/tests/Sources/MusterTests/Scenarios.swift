@@ -10,18 +10,29 @@ struct Scenario: Decodable {
 
 struct Step: Decodable {
     let op: String
-    let sql, query, mutation, error, status, value, hash, state: String?
+    let sql, query, mutation, error, status, value, hash, state, verdict: String?
+    let mutation_id: UInt64?
+    let calls: [TransactionCall]?
     let online: Bool?
     let count, size: Int?
     let rows, flags, rejections: [String]?
     let args: [String: Argument]?
 }
 
+struct TransactionCall: Decodable {
+    let mutation: String
+    let args: [String: Argument]
+}
+
 struct Argument: Decodable {
     let value: CoreValue
 
     init(from decoder: Decoder) throws {
-        value = try (try? Int(from: decoder))?.coreValue ?? String(from: decoder).coreValue
+        if let elements = try? [Argument](from: decoder) {
+            value = .elements(values: elements.map(\.value))
+        } else {
+            value = try (try? Int(from: decoder))?.coreValue ?? String(from: decoder).coreValue
+        }
     }
 }
 
@@ -47,6 +58,14 @@ struct UntypedDefinition: Query, Mutation {
             case "preload": preloads.append(try await client.preloadQuery(UntypedDefinition(call: Call(step.query!))))
             case "set_online": try await client.setOnline(step.online!)
             case "mutate": try await client.mutate(UntypedDefinition(call: Call(step.mutation!, step.args!.mapValues(\.value))))
+            case "run_transaction":
+                try await client.runTransaction(step.calls!.map { UntypedDefinition(call: Call($0.mutation, $0.args.mapValues(\.value))) })
+            case "undo_write": try await client.undoWrite(step.mutation_id!)
+            case "expect_verdict":
+                switch try await client.waitForVerdict(step.mutation_id!) {
+                case .rejected(let code, _): try assertEqual(step.verdict, "rejected:\(code ?? "")")
+                case let verdict: try assertEqual(step.verdict, "\(verdict)")
+                }
             case "restart_offline":
                 await client.close()
                 client = try await cluster.openClient(scenario.owner_id, isOnline: false)

@@ -1,0 +1,412 @@
+//! Replaces a statement that has WITH by statements without it, so that every later check reads only forms that it knows.
+//!
+//! A WITH query that changes rows becomes a statement of its own, and each use of it a subquery that reads its row again.
+//! Any other becomes a subquery at each use.
+
+use std::ops::{ControlFlow, Range};
+
+use muster_plan::{Expr, quote_identifier};
+use sqlparser::ast;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+
+use super::{bind_statement, is_indirect_relation};
+use crate::binder::{Binder, Mode};
+use crate::diagnostic::{Problem, Result};
+use crate::schema::Schema;
+use crate::source::{StatementText, fold_identifier, tokenize};
+use crate::syntax::{self, parse_statement, parse_tree};
+
+/// Each use of a WITH query is a copy.
+const TOKEN_COUNT_MAX: usize = 10_000;
+/// Those of PostgreSQL that read no table.
+const ARGUMENTLESS_FUNCTIONS: [&str; 5] =
+    ["clock_timestamp", "gen_random_uuid", "now", "random", "uuidv7"];
+const SPLIT_FIX: &str = "write each change as its own statement";
+
+/// A token with its canonical text.
+type Word = (TokenWithSpan, String);
+
+/// One query of a WITH clause.
+struct CommonTable {
+    name: String,
+    /// The list after its name, with the parentheses.
+    column_list: Vec<Word>,
+    /// The SELECT in the place of each use, or why it can have none.
+    select: Result<Vec<Word>>,
+    /// The tables that `select` reads, without their schemas.
+    table_names: Vec<String>,
+    /// It has a LIMIT of its own, so two copies can choose different rows.
+    chooses_rows: bool,
+    use_count: usize,
+    /// The index of the statement that it has become.
+    statement: Option<usize>,
+}
+
+struct Lowering<'a> {
+    schema: &'a Schema,
+    parameter_count: usize,
+    words: Vec<Word>,
+    /// The indexes of the words that name a table, with whether each has a schema.
+    relations: Vec<(usize, bool)>,
+    tables: Vec<CommonTable>,
+    /// The tables that the WITH queries so far can change, also through foreign keys.
+    changed_names: Vec<String>,
+    statements: Vec<StatementText>,
+}
+
+/// The statements that take the place of `text`.
+pub(super) fn lower_with_clause(
+    schema: &Schema,
+    parameter_count: usize,
+    text: StatementText,
+) -> Result<Vec<StatementText>> {
+    let has_keyword = text.tokens.iter().any(|own| get_keyword(&own.token) == Keyword::WITH);
+    let Some(tree) = has_keyword.then(|| parse_tree(&text).ok()).flatten() else {
+        return Ok(vec![text]);
+    };
+    let clause = match &tree {
+        ast::Statement::Query(query)
+        | ast::Statement::Insert(ast::Insert { source: Some(query), .. }) => query.with.as_ref(),
+        _ => None,
+    };
+    let Some(clause) = clause else { return Ok(vec![text]) };
+    let find_index = |span: Span| {
+        text.tokens.iter().position(|own| own.span == span).expect("the tree has the tokens' spans")
+    };
+    let start = find_index(clause.with_token.0.span);
+    if clause.recursive {
+        let (line, fix) =
+            (clause.with_token.0.span.start.line as usize, "call a function that has the query");
+        return Err(Problem::new(line, "WITH RECURSIVE is not supported in a mutation", fix));
+    }
+    let mut relations = Vec::new();
+    let _: ControlFlow<()> = ast::visit_relations(&tree, |name| {
+        relations.extend(
+            name.0
+                .last()
+                .and_then(|own| own.as_ident())
+                .map(|own| (find_index(own.span), name.0.len() > 1)),
+        );
+        ControlFlow::Continue(())
+    });
+    let (words, (tables, changed_names, statements)) = (text.list_words(), Default::default());
+    let mut lowering =
+        Lowering { schema, parameter_count, words, relations, tables, changed_names, statements };
+    let mut end = start;
+    for table in &clause.cte_tables {
+        end = find_index(table.closing_paren_token.0.span);
+        lowering.add_table(find_index(table.alias.name.span), end)?;
+    }
+    lowering.add_main_statement(start, end + 1)?;
+    Ok(lowering.statements)
+}
+
+impl Lowering<'_> {
+    /// Adds the query whose name is the word at `start`, and whose closing parenthesis is that at `end`.
+    fn add_table(&mut self, start: usize, end: usize) -> Result<()> {
+        let keyword = start + find_top(&self.words[start..], Keyword::AS).expect("it has parsed");
+        let open = (keyword..end)
+            .find(|&own| self.words[own].0.token == Token::LParen)
+            .expect("it has parsed");
+        let (mut body, mut table_names) = self.replace_uses(open + 1..end)?;
+        let (anchor, mut chooses_rows) = (self.words[end].0.span, false);
+        let statement = is_change(&body).then_some(self.statements.len());
+        let select = if statement.is_some() {
+            table_names.clear();
+            let target = self.find_target(open + 1..end).map(|own| self.get_name(own));
+            self.add_changed_table(
+                target.unwrap_or_default(),
+                get_keyword(&body[0].0.token) == Keyword::DELETE,
+            );
+            self.statements.push(StatementText::from_words(&body));
+            self.create_returning_select(&body, anchor)
+        } else {
+            chooses_rows = [Keyword::LIMIT, Keyword::FETCH]
+                .into_iter()
+                .any(|own| find_top(&body, own).is_some());
+            let position = find_top(&body, Keyword::FOR).unwrap_or(body.len());
+            // Each evaluation of the subquery could lock other rows.
+            if let Some((token, _)) = body.get(position).filter(|_| chooses_rows) {
+                let message = "a WITH query with both a LIMIT and a locking clause is not supported in a mutation";
+                return Err(Problem::new(
+                    token.span.start.line as usize,
+                    message,
+                    "call a function that has the statement",
+                ));
+            }
+            body.splice(
+                position..position,
+                create_words(if chooses_rows { "" } else { "limit null" }, anchor),
+            );
+            Ok(body)
+        };
+        let (name, column_list) = (self.get_name(start), self.words[start + 1..keyword].to_vec());
+        self.tables.push(CommonTable {
+            name,
+            column_list,
+            select,
+            table_names,
+            chooses_rows,
+            use_count: 0,
+            statement,
+        });
+        Ok(())
+    }
+
+    /// The statement has the words before `clause_start`, and those from `start` on.
+    fn add_main_statement(&mut self, clause_start: usize, start: usize) -> Result<()> {
+        let rest = &self.words[start..];
+        // A device reads results through queries, so a SELECT of only the changed rows has no effect.
+        let is_result = clause_start == 0
+            && !self.statements.is_empty()
+            && !is_change(rest)
+            && rest.iter().all(|own| own.0.token != Token::LParen)
+            && find_top(rest, Keyword::WHERE).is_none();
+        if !is_result {
+            let (rest, _) = self.replace_uses(start..self.words.len())?;
+            let words = [&self.words[..clause_start], &rest].concat();
+            self.statements.push(StatementText::from_words(&words));
+        }
+        Ok(())
+    }
+
+    /// The words of `range` with a subquery for each use of an earlier query, and the tables that they name.
+    fn replace_uses(&mut self, range: Range<usize>) -> Result<(Vec<Word>, Vec<String>)> {
+        let (mut words, mut table_names) = (Vec::new(), Vec::new());
+        let (target, mut index) = (self.find_target(range.clone()), range.start);
+        while index < range.end {
+            let (word, line) =
+                (self.words[index].clone(), self.words[index].0.span.start.line as usize);
+            let has_schema = self.relations.iter().find(|own| own.0 == index).map(|own| own.1);
+            let (name, may_be_use) =
+                (self.get_name(index), has_schema == Some(false) && target != Some(index));
+            index += 1;
+            let name_count = table_names.len();
+            if let Some(table) = self.tables.iter_mut().rfind(|own| may_be_use && own.name == name)
+            {
+                table.use_count += 1;
+                if table.chooses_rows && table.use_count > 1 {
+                    let message = format!(
+                        "the WITH query \"{name}\" has a LIMIT, and is used more than once"
+                    );
+                    return Err(Problem::new(
+                        line,
+                        message,
+                        "use it once, or pass the key of its row as an argument",
+                    ));
+                }
+                table.statement.into_iter().for_each(|own| self.statements[own].is_row_read = true);
+                table_names.extend_from_slice(&table.table_names);
+                let span = word.0.span;
+                words.extend(
+                    [create_words("(", span), table.select.clone()?, create_words(") as", span)]
+                        .concat(),
+                );
+                let rest = &self.words[index..range.end];
+                let alias_length = measure_alias(rest);
+                words.push(alias_length.checked_sub(1).map_or(word, |last| rest[last].clone()));
+                let has_own_list = alias_length > 0
+                    && rest.get(alias_length).is_some_and(|own| own.0.token == Token::LParen);
+                words.extend(
+                    table.column_list.iter().filter(|_| !has_own_list).map(|(token, text)| {
+                        (TokenWithSpan { span, ..token.clone() }, text.clone())
+                    }),
+                );
+                index += alias_length;
+            } else {
+                table_names.extend(has_schema.map(|_| name));
+                words.push(word);
+            }
+            let used_name =
+                table_names[name_count..].iter().find(|own| self.may_be_changed(own)).cloned();
+            if let Some(name) = used_name
+                .or_else(|| self.find_routine_name(index - 1).filter(|_| has_schema.is_none()))
+            {
+                let message = format!(
+                    "a WITH query may change what {name} reads or holds, and PostgreSQL runs the rest of the statement without seeing the change"
+                );
+                return Err(Problem::new(line, message, SPLIT_FIX));
+            } else if words.len() > TOKEN_COUNT_MAX {
+                return Err(Problem::too_deep(line));
+            }
+        }
+        Ok((words, table_names))
+    }
+
+    /// Adds the table `name`, and those that a cascade from it can reach. No statement assigns a primary key.
+    fn add_changed_table(&mut self, name: String, is_deletion: bool) {
+        let (schema, mut index) = (self.schema, self.changed_names.len());
+        let (first_index, target) =
+            (index, schema.tables.iter().find(|own| *own.name.name == *name));
+        let is_primary_key = |column: &str| {
+            target.is_some_and(|own| {
+                own.primary_key.iter().any(|&key| *own.columns[key].name == *column)
+            })
+        };
+        self.changed_names.push(name);
+        while let Some(parent) = self.changed_names.get(index).cloned() {
+            for table in &schema.tables {
+                let can_cascade =
+                    table.foreign_keys.iter().chain(&table.unvalidated_foreign_keys).any(|key| {
+                        *key.referenced_table.name == *parent
+                            && (is_deletion
+                                || index > first_index
+                                || !key.columns.iter().all(|(_, own)| is_primary_key(own)))
+                    });
+                if can_cascade
+                    && !self.changed_names[first_index..]
+                        .iter()
+                        .any(|own| **own == *table.name.name)
+                {
+                    self.changed_names.push(table.name.name.to_string());
+                }
+            }
+            index += 1;
+        }
+    }
+
+    /// A view, a partition or an inheritance parent can have the rows of any table.
+    fn may_be_changed(&self, name: &str) -> bool {
+        self.changed_names.iter().any(|own| {
+            own == name
+                || is_indirect_relation(self.schema, own)
+                || is_indirect_relation(self.schema, name)
+        })
+    }
+
+    /// The name at `index`, if it follows a change and calls a function of the application, which can read any table.
+    fn find_routine_name(&self, index: usize) -> Option<String> {
+        let name = self.get_name(index);
+        let is_token = |offset: usize, token| {
+            self.words.get(index + offset).is_some_and(|own| own.0.token == token)
+        };
+        // The schema lists only the functions that have arguments.
+        let is_unknown = is_token(2, Token::RParen) && !ARGUMENTLESS_FUNCTIONS.contains(&&*name);
+        let mut routines = self.schema.routines.iter();
+        let is_call = is_token(1, Token::LParen)
+            && (is_unknown || routines.any(|own| own.can_access_rows && *own.name.name == *name));
+        (is_call && !self.changed_names.is_empty()).then(|| format!("{name}()"))
+    }
+
+    /// The SELECT that has the row of the RETURNING clause of `body`, once that has run as a statement.
+    fn create_returning_select(&self, body: &[Word], anchor: Span) -> Result<Vec<Word>> {
+        let mut text = StatementText::from_words(body);
+        let (line, statement) = (text.get_line(0), parse_statement(&mut text)?);
+        let refuse = || {
+            let message = "the rows of a WITH query can be read only if it inserts or updates exactly one row, whose primary key is given by parameters";
+            Problem::new(
+                line,
+                message,
+                format!("pass the key as an argument, or {SPLIT_FIX}, or call a function"),
+            )
+        };
+        let bound = bind_statement(
+            Binder::new(self.schema, Mode::Mutation, None, vec![None; self.parameter_count]),
+            &statement,
+        )?;
+        let target = match &statement {
+            syntax::Statement::Update { from, .. } => &from[0],
+            syntax::Statement::Insert { target, conflict, .. } => {
+                let table = bound.binder.relations[0].table;
+                let is_key = |names: &[String]| {
+                    names.len() == table.primary_key.len()
+                        && table
+                            .primary_key
+                            .iter()
+                            .all(|&own| names.iter().any(|name| *table.columns[own].name == **name))
+                };
+                if conflict
+                    .as_ref()
+                    .is_some_and(|own| own.assignments.is_empty() || !is_key(&own.columns))
+                {
+                    return Err(refuse());
+                }
+                target
+            }
+            _ => return Err(refuse()),
+        };
+        let plan = bound.plan("", None);
+        let position = find_top(body, Keyword::RETURNING).ok_or_else(refuse)?;
+        if bound.choose_row_count().is_some() || bound.binder.element_source.is_some() {
+            return Err(refuse());
+        }
+        let (table, name) = (
+            &plan.rows[0].table,
+            Vec::from_iter(target.name.iter().map(|own| quote_identifier(own))),
+        );
+        let mut conditions = Vec::new();
+        for (&column, value) in table.key.iter().zip(&plan.rows[0].key) {
+            let Expr::Parameter(index) = value else { return Err(refuse()) };
+            conditions.push(format!(
+                "{} = ${}",
+                quote_identifier(&table.columns[column].name),
+                index + 1
+            ));
+        }
+        let (alias, conditions) = (quote_identifier(target.get_alias()), conditions.join(" and "));
+        let clauses = format!("from {} as {alias} where {conditions} limit null", name.join("."));
+        Ok([
+            &create_words("select", body[position].0.span),
+            &body[position + 1..],
+            &create_words(&clauses, anchor),
+        ]
+        .concat())
+    }
+
+    /// The index of the word that names the target of the change in `range`.
+    fn find_target(&self, range: Range<usize>) -> Option<usize> {
+        let indexes = self.relations.iter().map(|own| own.0).filter(|own| range.contains(own));
+        indexes.min().filter(|_| is_change(&self.words[range.clone()]))
+    }
+
+    fn get_name(&self, index: usize) -> String {
+        match &self.words[index].0.token {
+            Token::Word(word) => fold_identifier(&word.value, word.quote_style),
+            _ => String::new(),
+        }
+    }
+}
+
+fn get_keyword(token: &Token) -> Keyword {
+    if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+fn is_change(words: &[Word]) -> bool {
+    words.first().is_some_and(|own| {
+        matches!(get_keyword(&own.0.token), Keyword::INSERT | Keyword::UPDATE | Keyword::DELETE)
+    })
+}
+
+/// The index of the first `keyword` outside parentheses that is no qualified name.
+fn find_top(words: &[Word], keyword: Keyword) -> Option<usize> {
+    let mut depth = 0;
+    (0..words.len()).find(|&index| {
+        let token = &words[index].0.token;
+        depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
+        depth == 0
+            && get_keyword(token) == keyword
+            && words[..index].last().is_none_or(|own| own.0.token != Token::Period)
+    })
+}
+
+/// The number of `words` that give the table before them an alias.
+fn measure_alias(words: &[Word]) -> usize {
+    use Keyword::*;
+    let clauses = [
+        CROSS, EXCEPT, FETCH, FOR, FULL, GROUP, HAVING, INNER, INTERSECT, JOIN, LEFT, LIMIT,
+        NATURAL, OFFSET, ON, ORDER, RETURNING, RIGHT, UNION, USING, WHERE, WINDOW,
+    ];
+    match words.first().map(|own| &own.0.token) {
+        Some(Token::Word(word)) if word.keyword == AS => 2,
+        Some(Token::Word(word)) => usize::from(!clauses.contains(&word.keyword)),
+        _ => 0,
+    }
+}
+
+/// The words of the canonical text `sql`, all at `span`.
+fn create_words(sql: &str, span: Span) -> Vec<Word> {
+    let tokens =
+        tokenize(sql).0.into_iter().filter(|(own, _)| !matches!(own.token, Token::Whitespace(_)));
+    tokens.map(|(own, range)| (TokenWithSpan { span, ..own }, sql[range].to_owned())).collect()
+}
