@@ -94,3 +94,11 @@ of those names need no replacement, but shadow only unqualified names. That vers
 
 Any other row that the device wrote before the rejection counts as unseen. Tracing every call of a backlog would fix that, at the price of
 `SERIALIZABLE` for ordinary writes.
+
+## A constraint as the guard
+
+A trial skipped each substitute that any constraint of the target, or any domain, refused. The independent test hid an ordering guard
+there in two ways: a trigger that raises `check_violation` with a constraint's name, and `CHECK (revision > previous_revision)` whose second
+column a trigger sets. The nearby higher values then passed, and the edit overwrote the office. A substitute is now invalid only if the
+constraint is a key in the catalogs, or fails when it is evaluated over the arguments alone. A check that reads another column therefore
+puts a contested write in doubt (`constraint_hides_ordering_guard_cases.py`).

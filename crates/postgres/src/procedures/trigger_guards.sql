@@ -51,9 +51,50 @@ EXCEPTION WHEN insufficient_privilege OR data_exception THEN
     nearby_values := coalesce(nearby_values, '{}');
 END $$;
 
+-- Whether `failed_constraint` refuses `arguments` whatever the row had: it is a key of a target, or a check of a target or of a
+-- column's domain that fails for the stored arguments alone. Any other can be a guard, since a trigger can set the columns that
+-- it reads, or raise its error.
+CREATE OR REPLACE FUNCTION muster.is_refused_by_value(statements jsonb, arguments text[], failed_table text, failed_constraint text)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    own jsonb;
+    target oid;
+    failed_id oid;
+    condition text;
+    is_refused boolean;
+BEGIN
+    FOR own IN SELECT jsonb_array_elements(statements) LOOP
+        target := to_regclass(own ->> 'table');
+        SELECT oid INTO failed_id FROM pg_class WHERE relname = failed_table::name AND target IN (oid, pg_partition_root(oid));
+        IF EXISTS (SELECT FROM pg_constraint WHERE conrelid = failed_id AND conname = failed_constraint::name AND contype = 'f')
+            OR EXISTS (SELECT FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = failed_id AND relname = failed_constraint::name)
+        THEN
+            RETURN true;
+        END IF;
+        SELECT pg_get_expr(conbin, conrelid) INTO condition FROM pg_constraint WHERE conrelid = failed_id AND conname = failed_constraint::name;
+        BEGIN
+            -- The row is in the select list so that its casts run.
+            EXECUTE format('SELECT (%s) IS FALSE, stored FROM (SELECT %s) AS stored', coalesce(condition, 'true'), (
+                SELECT string_agg(format('%L::%s AS %I', arguments[value::integer], format_type(atttypid, atttypmod), key), ', ')
+                FROM jsonb_each(own -> 'inserted_arguments') JOIN pg_attribute ON attrelid = target AND attname = key::name
+                WHERE jsonb_typeof(value) = 'number'))
+            INTO is_refused;
+        EXCEPTION
+        WHEN check_violation THEN
+            is_refused := true;
+        WHEN OTHERS THEN
+            is_refused := false;
+        END;
+        IF is_refused THEN
+            RETURN true;
+        END IF;
+    END LOOP;
+    RETURN false;
+END $$;
+
 -- Runs the mutation and rolls it back. Without an error, `written_values` has the result of muster.add_indirect_effect, `counts`
 -- the number of changed rows by table, and `updated_prefixes` the statements and tables with updated rows.
--- `is_invalid` says that `type_name` or a constraint of a target has refused the `substitute` of argument `number`. That is NULL
+-- `is_invalid` says that `type_name` or muster.is_refused_by_value refuses the `substitute` of argument `number`. That is NULL
 -- for the write's own arguments, whose serialization failure is raised so that the node repeats the write. `table_ids` are the application's tables.
 CREATE OR REPLACE FUNCTION muster.run_guard_trial(
     mutation_id bigint, own_arguments text[], table_ids oid[], number integer, substitute text, type_name text,
@@ -64,7 +105,6 @@ DECLARE
     old_counts jsonb := muster.count_session_changes(table_ids);
     arguments text[] := own_arguments;
     failed_table text;
-    failed_type text;
     failed_constraint text;
 BEGIN
     IF number IS NOT NULL THEN
@@ -91,7 +131,7 @@ WHEN SQLSTATE 'MU100' THEN
 WHEN lock_not_available OR insufficient_resources THEN
     RAISE;
 WHEN OTHERS OR assert_failure THEN
-    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_type = PG_DATATYPE_NAME, failed_constraint = CONSTRAINT_NAME;
+    GET STACKED DIAGNOSTICS failed_table = TABLE_NAME, failed_constraint = CONSTRAINT_NAME;
     IF SQLSTATE = '40001' AND number IS NULL THEN
         RAISE;
     ELSIF SQLSTATE = '40001' THEN
@@ -99,9 +139,7 @@ WHEN OTHERS OR assert_failure THEN
         PERFORM muster.run_guard_trial(mutation_id, own_arguments, table_ids, NULL, NULL, NULL);
     END IF;
     written_values := NULL;
-    is_invalid := is_invalid OR failed_constraint <> '' AND (failed_type <> '' OR EXISTS (
-        SELECT FROM pg_class, jsonb_array_elements(statements) AS own
-        WHERE relname = failed_table::name AND coalesce(pg_partition_root(oid), oid) = to_regclass(own ->> 'table')));
+    is_invalid := is_invalid OR failed_constraint <> '' AND muster.is_refused_by_value(statements, arguments, failed_table, failed_constraint);
 END $$;
 
 -- The statement or table in the name of a written column.
