@@ -29,7 +29,7 @@ pub(super) const SESSION_SETTINGS: &str = "SET lock_timeout = '1s'";
 /// a few fsyncs, so a quiet database gets none (journal/change-stream.md).
 const RESTART_LAG_BYTES_MAX: i64 = 16 << 20;
 /// A standby keeps its copy of a slot only once such records have advanced the slot, and it doubles the
-/// delay between attempts up to 30 s. With standbys, the first rounds of a session each ask for one.
+/// delay between attempts up to 30 s. The first rounds after a standby has connected each ask for one.
 const STANDBY_SNAPSHOT_ROUND_COUNT: u64 = 60;
 
 const REPAIR_SQL: &str = "
@@ -45,14 +45,24 @@ const CLOCK_SQL: &str = "
 const STATE_SQL: &str = "
     SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active),
            muster.get_epoch(),
-           (SELECT (pg_current_wal_lsn() - restart_lsn > $2::bigint
-                    OR $3 AND EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical'))
+           (SELECT (pg_current_wal_lsn() - restart_lsn > $2::bigint OR $3)
                    AND has_function_privilege(to_regproc('pg_log_standby_snapshot'), 'EXECUTE')
             FROM pg_replication_slots WHERE slot_name = $1) IS TRUE,
            (SELECT source IN ('database', 'global') FROM pg_settings WHERE name = 'TimeZone')
            AND NOT EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting
                            WHERE setrole = 0 AND setting ILIKE 'TimeZone=%' AND setdatabase IN
-                               (0, (SELECT oid FROM pg_database WHERE datname = current_database())))";
+                               (0, (SELECT oid FROM pg_database WHERE datname = current_database()))),
+           ARRAY(SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'physical' AND active)";
+
+/// What a round keeps from the earlier ones.
+#[derive(Default)]
+struct RoundState {
+    /// The node's own slot was inactive.
+    was_inactive: bool,
+    /// The walsenders of the standbys.
+    sender_pids: Vec<i32>,
+    remaining_snapshot_count: u64,
+}
 
 /// Once a second: advances the LSN to acknowledge, records DDL that no trigger saw, loads new
 /// catalogs, ends scans that block DDL, and notices a replication connection that the server has given up.
@@ -60,11 +70,9 @@ pub(super) async fn run_maintenance(
     context: Arc<Context>,
     mut session: DatabaseSession,
 ) -> Result<Infallible, Error> {
-    let (mut round_count, mut was_inactive) = (0, false);
+    let mut state = RoundState::default();
     loop {
-        round_count += 1;
-        let is_new_session = round_count <= STANDBY_SNAPSHOT_ROUND_COUNT;
-        let round = run_round(&context, &mut session, is_new_session, &mut was_inactive);
+        let round = run_round(&context, &mut session, &mut state);
         match run_with_timeout("stream maintenance", CONTROL_TIMEOUT, round).await {
             // A dump is being loaded. PostgreSQL 18 continues the stream without its publication.
             Err(error) if error.get_code() == Some(&SqlState::CANNOT_CONNECT_NOW) => {
@@ -82,12 +90,10 @@ pub(super) async fn run_maintenance(
     }
 }
 
-/// `was_inactive` is whether the previous round found the node's own slot inactive.
 async fn run_round(
     context: &Context,
     session: &mut DatabaseSession,
-    is_new_session: bool,
-    was_inactive: &mut bool,
+    state: &mut RoundState,
 ) -> Result<(), Error> {
     let snapshot = take_snapshot(session).await?;
     context.progress.lock().unwrap().handle_snapshot(&snapshot);
@@ -96,15 +102,23 @@ async fn run_round(
     let client = session.get_client();
     let slot = context.get_slot();
     let slot_name = slot.as_ref().map_or("", |slot| &slot.name);
+    let has_new_standby = state.remaining_snapshot_count > 0;
     let row = client
-        .query_one(&statement, &[&slot_name, &RESTART_LAG_BYTES_MAX, &is_new_session])
+        .query_one(&statement, &[&slot_name, &RESTART_LAG_BYTES_MAX, &has_new_standby])
         .await?;
+    let sender_pids: Vec<i32> = row.get(4);
+    state.remaining_snapshot_count =
+        match sender_pids.iter().all(|pid| state.sender_pids.contains(pid)) {
+            true => state.remaining_snapshot_count.saturating_sub(1),
+            false => STANDBY_SNAPSHOT_ROUND_COUNT,
+        };
+    state.sender_pids = sender_pids;
     // The reader handles the end of a relay, and drops the node's own slot when it joins one.
     let is_inactive = !row.get::<_, bool>(0)
         && context.get_slot().is_some_and(|now| now.is_own && now.name == slot_name);
     // The reader also reconnects to get past a transaction. A session that ended then would be
     // followed by one that begins with the same transaction and the same first round.
-    if std::mem::replace(was_inactive, is_inactive) && is_inactive {
+    if std::mem::replace(&mut state.was_inactive, is_inactive) && is_inactive {
         return Err(Error::Interrupted(format!("replication slot {slot_name} is not active")));
     }
     if row.get::<_, i64>(1).cast_unsigned() != session.epoch {
