@@ -102,3 +102,10 @@ there in two ways: a trigger that raises `check_violation` with a constraint's n
 column a trigger sets. The nearby higher values then passed, and the edit overwrote the office. A substitute is now invalid only if the
 constraint is a key in the catalogs, or fails when it is evaluated over the arguments alone. A check that reads another column therefore
 puts a contested write in doubt (`constraint_hides_ordering_guard_cases.py`).
+
+## A version that passes through a row
+
+`revision = edits.seen` has no argument, so it created no dependency, although an earlier statement or write had stored `:seen` there.
+Following the value from write to write would need data flow on the device. A condition on two columns now puts the write in doubt, like a
+function, if one of them can be a version (`stored_version_overwrites.py`). Joins by keys and references are exempt. The cost is more
+rejections of contested writes after a rejection, for a condition such as `stock >= reserved`.

@@ -76,6 +76,8 @@ pub struct GuardedRelation {
     pub is_hidden: bool,
     /// The names in conditions that equate two columns, also in alternatives.
     pub joined_columns: Vec<Name>,
+    /// The names in conditions on several columns and no argument. Another of them may hold an argument.
+    pub paired_columns: Vec<Name>,
     /// `(column, parameter index)` of each condition `column = parameter` that its rows must meet.
     pub equalities: Vec<(Name, usize)>,
     /// Like `equalities`, and also those that hold only up to a cast, letter case or white space.

@@ -35,6 +35,15 @@ const TEST_KEYWORDS: &[&str] =
 /// The functions and the types that keep different letters and digits different.
 const TEXT_FUNCTIONS: &[&str] = &["cast", "lower", "upper", "trim", "btrim"];
 const TEXT_TYPES: &[&str] = &["text", "citext", "varchar", "uuid"];
+/// The keywords that stand for a time, or begin its literal.
+const TIME_KEYWORDS: &[&str] = &[
+    "current_date",
+    "current_time",
+    "current_timestamp",
+    "localtime",
+    "localtimestamp",
+    "interval",
+];
 const INTEGER_TYPES: &[&str] = &["smallint", "int", "integer", "bigint", "int2", "int4", "int8"];
 
 impl Reader<'_> {
@@ -52,6 +61,9 @@ impl Reader<'_> {
         let is_argument = |own: &usize| !self.parameters[*own].is_claim;
         let mut arguments = Vec::from_iter(parameters.filter(is_argument));
         let is_direct = !arguments.is_empty();
+        if !is_direct {
+            self.read_paired_columns(range, &operands.names);
+        }
         arguments.extend(operands.indirect_parameters.iter().copied().filter(is_argument));
         let has_argument = |Operand { name, .. }: &&Operand| {
             // `best = CASE WHEN best < :score THEN :score ELSE best END` suits any value of the
@@ -89,6 +101,20 @@ impl Reader<'_> {
             is_value,
             operands: compared,
         });
+    }
+
+    fn read_paired_columns(&mut self, range: &Range<usize>, names: &[Operand]) {
+        let positions =
+            range.clone().filter(|&own| self.is_column(own) && !self.is_at(own, TIME_KEYWORDS));
+        let column_names = Vec::from_iter(positions.filter_map(|own| self.get_name(own)));
+        let columns = Vec::from_iter(names.iter().filter(|own| column_names.contains(&own.name)));
+        for Operand { name, relations, outer_relations, .. } in
+            columns.iter().filter(|_| columns.len() > 1)
+        {
+            for &index in relations.iter().chain(outer_relations) {
+                self.outline.relations[index].paired_columns.push(name.clone());
+            }
+        }
     }
 
     /// The operands of the only operator of `range`, and its result if they are different.

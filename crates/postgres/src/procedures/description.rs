@@ -130,6 +130,10 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let is_argument = |own: &ParameterUse| !parameters[own.parameter].is_claim;
     description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
     description["relation_count"] = outline.relations.len().into();
+    let paired = outline.relations.iter().flat_map(|relation| {
+        relation.paired_columns.iter().map(|own| json!({"table": relation.table_sql, "name": own}))
+    });
+    description["paired_columns"] = paired.collect();
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
     description["assigned_parameters"] = describe_assigned_parameters(&outline);
     description["names"] = describe_names(plan, statement, &outline);

@@ -42,8 +42,22 @@ BEGIN
             FROM jsonb_array_elements(binding -> 'objects') AS own)));
 END $$;
 
+-- Whether the statement compares a column that can be a version with another column, in which any write may have stored an
+-- argument. A version is no key or reference, and a mutation or a trigger can change it.
+CREATE OR REPLACE FUNCTION muster.compares_stored_version(statement jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM jsonb_array_elements(statement -> 'paired_columns') AS paired,
+                    muster.list_column_origins(to_regclass(paired ->> 'table'), paired ->> 'name')
+        JOIN pg_attribute ON attrelid = table_id AND attname = origin_name::name
+        WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND attnum = ANY (conkey) AND contype IN ('p', 'f'))
+          AND (muster.has_triggers(table_id, muster.get_events('{"action": "Update"}')) OR EXISTS (
+              SELECT FROM muster.mutations, jsonb_array_elements(statements) AS own
+              WHERE own -> 'updated' ? origin_name AND to_regclass(own ->> 'table') = table_id)));
+END $$;
+
 -- The guards that the mutation's statements do not show, or NULL if it can have none:
---   has_function       a function gets the arguments
+--   has_function       a function gets the arguments, or a row may pass them to a comparison
 --   trigger_arguments  the numbers of the arguments that a trigger, rule, policy or constraint gets in a written row. A
 --                      mutation with `-- after restore: apply` has none: it declares that it compares no version.
 --   records_versions   it updates a row by its key, and a trigger may raise that row's version
@@ -53,7 +67,8 @@ DECLARE
 BEGIN
     RETURN (
         SELECT nullif(jsonb_strip_nulls(jsonb_build_object(
-            'has_function', nullif(bool_or(statement -> 'has_arguments' = 'true' AND muster.calls_reading_function(statement, binding)), false),
+            'has_function', nullif(bool_or(statement -> 'has_arguments' = 'true' AND muster.calls_reading_function(statement, binding)
+                OR NOT mutation.applies_after_restore AND muster.compares_stored_version(statement)), false),
             'trigger_arguments', jsonb_agg(DISTINCT number) FILTER (WHERE number IS NOT NULL AND NOT mutation.applies_after_restore),
             'records_versions', nullif(bool_or(
                 NOT mutation.applies_after_restore AND statement ->> 'action' = 'Update' AND statement -> 'has_unknown_targets' = 'false'
