@@ -107,5 +107,5 @@ puts a contested write in doubt (`constraint_hides_ordering_guard_cases.py`).
 
 `revision = edits.seen` has no argument, so it created no dependency, although an earlier statement or write had stored `:seen` there.
 Following the value from write to write would need data flow on the device. A condition on two columns now puts the write in doubt, like a
-function, if one of them can be a version (`stored_version_overwrites.py`). Joins by keys and references are exempt. The cost is more
+function, if one of them can be a version (`stored_version_overwrite_cases.py`). Joins by keys and references are exempt. The cost is more
 rejections of contested writes after a rejection, for a condition such as `stock >= reserved`.
