@@ -122,7 +122,11 @@ These seeds failed later. The first five pass since a held query [rolls back on 
 | None: found by reading | A row stayed for its own write or its parent's, while another writer had changed its link. A write to the former parent then removed it, although a pending claim made it match |
 | 107134916 | A spare row had moved up, because a write had made a member's rank unknown. The list reopened behind another that had the new rank, and took only its first members for shown. The store now has such rows while other memberships can move a pending row |
 
-Each sweep on new seeds has found new causes, lately at 0.5 to 2 in 100,000 histories.
+**Open.** In seed 112157540 a write admits a row whose sort value is unknown, so the window shows it beyond its limit. The list closes, and reopens behind another
+that has the value. The store does not say that the row was shown, so the limit cuts it. Storing such rows with `moved_up_keys` should fix it, but must leave out inserts: a
+backlog of rows that are sorted by `now()` would be stored again at each write.
+
+The last three sweeps had one failure in 600,000 histories. Those before them had 0.5 to 2 in 100,000, so two clean sweeps do not show that no cause is left.
 
 ## A result that never ended
 

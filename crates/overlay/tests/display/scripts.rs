@@ -176,3 +176,9 @@ test_scripts! {
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
 }
+
+// This shows an open bug: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
+test_scripts! {
+    #[should_panic(expected = "rule: VanishedWrite")]
+    reopened_window_keeps_a_written_row_whose_rank_a_newer_list_gives,
+}
