@@ -96,7 +96,8 @@ BEGIN
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
         'commits_alone', nullif(commits_alone, false), 'code_version', CASE WHEN NOT commits_alone THEN code_version END,
         'constraint_modes_sql', CASE WHEN NOT commits_alone THEN muster.format_constraint_modes(mutation.statements, is_exclusive) END,
-        'hidden_guards', CASE WHEN is_exclusive AND change IS NULL THEN muster.describe_hidden_guards(mutation_id) END,
+        'hidden_guards', CASE WHEN change IS NULL AND (is_exclusive OR mutation.statements @? '$[*].paired_columns[*]')
+            THEN muster.describe_hidden_guards(mutation_id) END,
         'words', words::text, 'has_application_calls', has_application_calls,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;
