@@ -33,6 +33,23 @@ framing. That also removed a channel of two messages between two tasks, and a Un
 Beyond the limit, a table's rows become a summary: the updated columns, and per column the 32-bit hashes of its values. A Bloom filter of 1 MB per column would
 match 3 to 5% of the keys after a million values, and a view has hundreds of slices. The columns are independent, so a summary can only match too much.
 
+## Result
+
+`measure_interference` on four cores of an idle AMD EPYC virtual machine, with PostgreSQL 15: the p99 delay in seconds of a change to a list on another table. The first two columns are one build with the
+blocks switched off and on, alternately. The others are a later build.
+
+| A transaction of | No blocks | Blocks | With pauses | With pauses and blocks of 4 MB |
+|---|---|---|---|---|
+| A million updates | 9.1, 9.1 | 4.0, 3.1 | 0.33, 0.98, 0.34 | 0.26, 0.60, 0.61 |
+| A million inserts | 8.0, 9.1 | 4.8, 4.7 | 1.09, 1.08, 0.76 | |
+| A million deletions | 9.4, 8.6 | 5.5, 6.5 | 1.56, 1.50, 1.50 | 3.2, 2.0, 1.8 |
+| Five million unpublished inserts | 12.2, 13.3 | 1.2, 1.6 | 1.2, 1.3, 1.6 | |
+
+The target of 1 s is met for the update and missed for the others. The walsender is busy throughout, at about 3 us per narrow row and 1 us per unpublished one, and the `DELETE` is faster
+than that. Only a second slot would shorten it. A device that also shows a list which is fetched again adds the checkpoint's wait of up to 1 s; that was not measured.
+
+`storm.toml` with 5 million rows and one transaction of 5,000 rows at its start had a lists p99 of 0.73 s and a freshness p99 of 0.28 s, in one run. T13's uneven arrivals and depots were not run.
+
 ## What PostgreSQL does not say
 
 - **It can omit the rollback of a subtransaction whose rows it has sent.** On 15.18, a subtransaction that was first spilled to disk, as after a reconnection, had 20,000 rows
@@ -45,9 +62,10 @@ match 3 to 5% of the keys after a million values, and a view has hundreds of sli
 ## `relay_bulk_transactions.toml`
 
 It had given no result in 200 s. The product does not stall: a test build of the earlier code passed after 353 s at a load average near 100. The first sync of its 300 full devices
-took 107 s, the storm and the convergence 37 s, and the check 167 s.
+took 107 s, the storm and the convergence 37 s, and the check 167 s. A release build of bd40ac7 passed in 91 s, with a lists p99 of 4.4 s, on a disturbed host. That wait was not profiled.
 
 ## Found on the way
 
 - `array_without_binary_output.py` left a list stale for 30 s in one of 52 runs, whose logs were not kept. In a third of the others, maintenance saw the slot inactive while the reader
   reconnected, and ended the session. The next session begins with the same transaction and the same check, so that can repeat. The check now needs two rounds. That it was the cause is inferred.
+- The simulation with summaries drew a history in which a device's overlay never ended a step. The summaries were not the cause, and 6c54b97 fixed it.

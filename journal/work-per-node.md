@@ -42,3 +42,11 @@ Both travel in frames that 0.3.0 ignores, and a node asks only a relay that has 
 - **Routing by key.** Each further node costs about 1 CPU second in its partitions and 0.6 in its stream runtime for 120,000 writes. Real nodes bring their own cores, of which that is a small part.
   [The race](storm-stages.md#not-done) between a registration and changes in flight has no simulation yet.
 - **One copy of a shared view per node.** Its part of the partitions' growth was not measured apart.
+
+## Other measurements
+
+- **Wrong guess:** each partition writes to its watchdog for every changed row, and those shared cache lines. After separating them the partitions took 11.1 s on 3 nodes, against 10.2 s with another seed and build.
+- `freshness.toml` on bd40ac7 had a p99 of 25, 49 and 27 ms with three seeds, against the required 20. The three ran at once, on ten cores each of a disturbed host. Its waits were not profiled.
+  In the storms above the p99 was 0.18 s on 3 nodes and 2.0 s on 12 that shared nine cores.
+- `peer_cold.toml` cannot show the scaling on one machine, because its devices are the limit from 8 cores on. In one run each, a node took 2.8 s on one core and 1.2 s on eight. Two and eight
+  nodes with a core each took 1.7 and 1.2 s. The nodes' CPU per device was 2.6, 3.3, 3.0 and 4.9 ms, which bounds the scaling at 78% for cores and 61% for nodes.
