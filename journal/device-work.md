@@ -90,6 +90,9 @@ would drop it without an error, and `damaged_log_drops_saved_writes.py` requires
 
 `mutate` still returns after four, so writes that wait for each other are no faster. `write_waits_for_four_fsyncs.py` stalls the second fsync, and expects the result.
 
+With the store in tmpfs, `muster device` took 2.1, 1.6, 2.0 and 1.8 ms of CPU per write at 500, 5,000, 20,000 and 50,000 pending writes. That is one run in the dev
+profile, of edits to a list of 200 rows beside a count, each with the whole list as JSON.
+
 **Built and removed for WebAssembly.** The hub posted the result before the copy. A page's code after `await mutate` then no longer ran in the task that drew the write.
 In one run at a load of 170, the Wicklow app's test opened the next job in between, and the app's late navigation left it. A form that is cleared after a write has the
 same race, in every application that was written for 0.3.0. Responding early too would leave a saved write only in the WAL. So a browser and Node.js still show a write after four.

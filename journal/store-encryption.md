@@ -52,7 +52,7 @@ These are three downloads of a million rows each, with and without a key in turn
 ## Not done
 
 - A key still doubles a download's time in WebAssembly, where each page is encrypted for the WAL and again for the file. Node.js could use OpenSSL's AES.
-- Kotlin was timed only with `xts-mode`, on a loaded machine: 14.8 and 14.4 ms per write, and 1.6 and 3.8 s per million rows.
+- The SDKs were timed only on a loaded machine.
 - The deterministic simulation, the full-disk reproducers and the fleet run without a key.
 - A conversion reports no progress, and does not release the reserve on a full native disk.
 - Keys are not erased from memory.

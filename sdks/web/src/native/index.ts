@@ -5,9 +5,7 @@ import type { NativeModule } from './device.js';
 import { type AppState, NativePlatform } from './platform.js';
 
 export type { Client, ClientOptions };
-export * from '../definitions.js';
-export { MusterError } from '../errors.js';
-export type * from '../state.js';
+export * from '../common.js';
 
 // Some versions of React Native lack it.
 // eslint-disable-next-line @typescript-eslint/unbound-method -- it is not called here
