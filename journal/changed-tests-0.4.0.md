@@ -94,7 +94,7 @@ No change was found to hide a fault. Two record a behaviour that is worse than a
 
 ## The third review
 
-A third model that wrote none of the code read the tests that were changed after 83019bcc. It ran no Rust test. Two lines of the known
+A third model that wrote none of the code read the tests that were changed after 83019bcc, up to b0efbd97. None was deleted. It ran no Rust test. Two lines of the known
 issues had been removed although they were still true, and both are back.
 
 | Change | Verdict |
@@ -109,4 +109,6 @@ issues had been removed although they were still true, and both are back.
 | The two scripts of a failed `fsync` | The commit's `fsync` is now the first. Each reply must still equal the state after a crash. The failed `discard_write` is now only in the control |
 | `connect_fleet` follows one `Redirect` | The same assertions, and a second redirect fails |
 | The scenarios read an attachment with `getAttachmentBytes` | The same comparison. `attachments.spec.ts` still calls `getAttachment` |
-| `trigger_dependency_overwrites.py`, `application_overload_cases.py`, `NumberedNames`, `settings.rs`, the queue's tests | The same or stricter |
+| The simulation summarizes transactions only before it is healed | A new fault. After healing, no list may wait for a lock, which a list that is fetched again would |
+| `shard_scaling.toml` reconnects in 15 s instead of 40, with two device hosts | A harder load. Its figures cannot be compared with earlier ones |
+| `trigger_dependency_overwrites.py`, `application_overload_cases.py`, `mutation_forms.rs`, `NumberedNames`, `settings.rs`, the queue's tests | The same or stricter |
