@@ -218,10 +218,13 @@ class RegionChecker:
             self.record_check("lists_change_together", sum(map(sum_amounts, halves)) == 0, summary)
 
     def check_results(self, owner_id: int, writes: list[dict]) -> None:
-        lower_bounds, last_results, write_times = {}, {}, [own["time"] for own in writes]
+        lower_bounds, last_results, session_results, write_times = {}, {}, {}, [own["time"] for own in writes]
         for record in (own for own in self.list_records("event") if own["owner_id"] == owner_id):
             result = record["message"]
             self.record_check("no_replay", result["event"] not in ("replay", "rejection_withdrawn"), record)
+            # A killed process may have left `current` results that its successor has not opened yet.
+            if result.get("connection") == "connecting":
+                session_results.clear()
             if result["event"] == "verdict":
                 self.check_awaited_verdict(result, writes[result["mutation_id"] - 1], last_results.get("entries"))
             if result["event"] != "result":
@@ -229,7 +232,8 @@ class RegionChecker:
             name, status, rows = result["query"], result["status"], result["rows"]
             last_results[name], summary = result, f"owner {owner_id} at {record['time']:.3f}: {name} {status} {result.get('message', '')}"
             self.record_check("result_stays", status in ("current", "stale") or status == "loading" and name not in lower_bounds, summary)
-            self.check_balance(result, last_results, summary)
+            session_results[name] = result
+            self.check_balance(result, session_results, summary)
             if status not in ("current", "stale"):
                 continue
             first_version, last_version = self.get_version_range(writes, result["watermark"])
