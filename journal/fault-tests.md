@@ -128,6 +128,18 @@ A second run of the matrix, shortly before 98b0083 and at load averages of up to
 
 All three pass on d400061, at load averages of 16 to 32. `overload.toml` then settled in 17 s and took 4 minutes, with 199,687 results checked.
 
+## The matrix after the new write path
+
+The 72 workloads other than `key_move.toml` ran once each, one at a time, in a release build on PostgreSQL 15, at load averages of 50 to 200. The first 58 ran on 33f35235,
+and the last 14 on a build with the changes of `failure-at-peak.md`. 71 passed, with 1.3 million results checked.
+
+`overload.toml` failed: 80 of 130 devices missed the deadline, at a load average over 100. Its only violations were of the two rules that report unfinished writes and lists.
+Devices kept settling, but only 570 writes a second were decided, and the database got 15 CPU seconds in 46 s. The devices' offline writes had also taken 126 s.
+The load is the likely cause, but the workload has no passing run since the write path was rebuilt. Its check took over 10 minutes on one core.
+
+The two bulk workloads took 14 and 18 s, before large transactions were received while open. The slow links passed, but showed that
+[a node kept its devices](slow-failures.md#the-relay).
+
 ## Random mixes of faults
 
 Each matrix workload has one fault. A script therefore drew workloads on the same base: two to four node faults in a row, mostly with

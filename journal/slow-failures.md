@@ -15,7 +15,7 @@ The two relay bugs pull in opposite directions, so a timeout on lag alone fixes 
 | Read both sources, and keep the one that gets ahead | Exact, but each attempt costs the primary a second decoding when it is busiest |
 | **Leave when they are late, and both the walsender and this node's reader wait** | Both ends have spare capacity, so only what lies between them can be slow |
 
-The rule needs five samples in a row, 200 ms apart. It also covers a relay whose process runs while its replication connection is lost.
+The rule must hold for 1 s, in at least three samples in a row. It also covers a relay whose process runs while its replication connection is lost.
 
 The relay's heartbeat is a barrier without content. Nodes of 0.3.0 ignore that, so they share a slot with newer ones during an upgrade. A new
 kind of frame would have given each upgraded node a slot of its own. A subscriber answers each heartbeat: its acknowledged position does not move during a bulk
@@ -25,6 +25,19 @@ A node that leaves ranks the slow offer after all new ones. Otherwise each node 
 
 A node whose own source is slow by the same rule sends its devices away, but only while another node is up to date. Lag from its own
 load moves no device, because the next node would get that load.
+
+That first needed a lag of 2.5 s, to leave time for replacing a slow relay. In `node_slow_link.toml` the lag stayed between 0.8 and 1.7 s, while the node's
+pushes and fetches queued on the same link, so it kept its devices for the whole fault. The node now acts as soon as the slow source is its own slot. It reads its
+peers beside the registry's other statements, which each took a slow round trip before it.
+
+| Workload | Lists, maximum, before | After | Freshness, maximum, before | After |
+|---|---|---|---|---|
+| `node_slow_link.toml` | 11.0, 0.7 s | 0.8, 1.4 s | 10.6, 5.5 s | 4.7, 6.9 s |
+| `relay_stream_leader_slow_link.toml` | 3.0, 12.5, 2.6 s | 3.0, 3.1 s | 7.3, 11.3, 2.0 s | 2.2, 2.6 s |
+
+These runs were on a busy machine, and differ in how many devices the slow node had. It stopped accepting them after 4 to 6 s in all four, so 5 s is not always met.
+A node that reads a healthy relay has no such evidence, and keeps its devices on a slow link to the database. Comparing the nodes' round trips would detect that,
+but also moves devices from a node that is only busy. It was not built.
 
 ## Lost connections
 

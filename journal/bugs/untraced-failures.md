@@ -10,5 +10,5 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | The independent record of writes, on b9b0b7c | A join that had just been subscribed again briefly lacked a pending insert. |
 | The whole promise check | It finds no violation, but fails because no write ran as a set-based statement. A `--quick` run has none either, and does not require one. |
 | One node restarted empty under 5,000 devices, twice, at load averages of 130 to 290 | No result was wrong, but 25 and 404 devices were `stale` at the end. Those examined had been confirmed in the run's last seconds. `../cold-start.md` has the runs. |
-| `overload.toml` shortly before 98b0083, at a load average of about 250 | 52 of 130 devices missed the deadline. The only violations were of the two rules that report unfinished writes and lists. Their offline writes had also taken several times as long as in the run that passed, so the load is the likely cause. |
+| `overload.toml` shortly before 98b0083, at a load average of about 250 | 52 of 130 devices missed the deadline. The only violations were of the two rules that report unfinished writes and lists. Their offline writes had also taken several times as long as in the run that passed, so the load is the likely cause. It [happened again](../fault-tests.md#the-matrix-after-the-new-write-path) on 33f35235. |
 | 37 quick promise checks shortly after 55ffd128, with other seeds and a workload that preferred pending rows | In one, a count had one job more than its list, which is a [limit of an offline result](../../docs/display-rules.md#limits-of-an-offline-result). In another, a claim of a closed job rightly took it out of the closed jobs, which the checker does not expect. |
