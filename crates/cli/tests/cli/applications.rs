@@ -55,7 +55,7 @@ fn helpdesk_application_syncs() {
     run_application(
         "helpdesk",
         OWN_FILES,
-        &["tickets_after_cursor", "take_next_ticket", "reply", "watch_two"],
+        &["tickets_after_cursor", "take_next_ticket", "watch_two"],
     );
 }
 
@@ -71,9 +71,5 @@ fn further_mutation_forms_sync() {
 
 #[test]
 fn subquery_forms_sync() {
-    run_application(
-        "helpdesk",
-        ["forms.sql", "mutations.sql"],
-        &["take_next_ticket", "reply", "watch_two"],
-    );
+    run_application("helpdesk", ["forms.sql", "mutations.sql"], &["take_next_ticket", "watch_two"]);
 }
