@@ -94,7 +94,7 @@ No change was found to hide a fault. Two record a behaviour that is worse than a
 
 ## The third review
 
-A third model that wrote none of the code read the tests that were changed after 83019bcc, up to b0efbd97. None was deleted. It ran no Rust test. Two lines of the known
+A third model that wrote none of the code read the tests that were changed after 83019bcc, up to a1e505e6. None was deleted. It ran no Rust test. Two lines of the known
 issues had been removed although they were still true, and both are back.
 
 | Change | Verdict |
@@ -107,6 +107,8 @@ issues had been removed although they were still true, and both are back.
 | The fleet's checker follows a moved key | Stricter: it reports a write that two shards decided, and a result from the old shard. A transaction that changes `shard_keys` or `shard_devices` counts as deciding no write |
 | `push_differential.rs` and the simulation also run transactions | The old test has the same assertions. The simulation's reference binds a transaction with the product's own `bind_transaction`, so only the differential test is independent of that |
 | The two scripts of a failed `fsync` | The commit's `fsync` is now the first. Each reply must still equal the state after a crash. The failed `discard_write` is now only in the control |
+| The helpdesk's `reply` is no longer among the refused definitions | Stricter: it now runs |
+| Wicklow's `delete_job_image` and `remove_part_usage` have their own rejection codes; `lists.spec.ts` has one more step | From their authors' descriptions, and not read |
 | `connect_fleet` follows one `Redirect` | The same assertions, and a second redirect fails |
 | The scenarios read an attachment with `getAttachmentBytes` | The same comparison. `attachments.spec.ts` still calls `getAttachment` |
 | The simulation summarizes transactions only before it is healed | A new fault. After healing, no list may wait for a lock, which a list that is fetched again would |

@@ -1,8 +1,9 @@
-# Two outside checks of 0.4.0
+# Three outside checks of 0.4.0
 
 Each check was made by a model that wrote none of the code. It listed the promises of the manual, recorded what `muster device`
 processes sent and received under faults, and compared the records with PostgreSQL. Both used debug builds on one busy machine, with
-PostgreSQL 15 and one run on 18. The second came after the new write path, shard moves, attachments and re-executed queries.
+PostgreSQL 15 and one run on 18. The second came after the new write path, shard moves, attachments and re-executed queries. The third
+came after transactions, the new forms of mutations and the streaming of bulk transactions.
 
 ## Promises
 
@@ -27,8 +28,67 @@ PostgreSQL 15 and one run on 18. The second came after the new write path, shard
 | Shards | A move loses and repeats no row, write or verdict, and empties no list | The tables and results of that database |
 | Attachments | The file of an accepted write is kept, and no other tenant can read or name it | The digests that a new device downloads |
 | Re-executed queries | A result is one snapshot, follows every change, shows each write once, and has no row of another owner | PostgreSQL's own result |
+| Transactions | The calls are saved, shown, applied and rejected together and in order, with deferred constraints after the last | A journal row per call, and entries whose sum is 0 in every result |
+| | A guard has its own code, an awaited verdict is final and already shown, and an undone write never runs | The same SQL, the final reports and the last result |
+| | Rows from an argument and `WITH` have PostgreSQL's outcome, and reach no other tenant's row or file | The same SQL, rolled back |
+| Bulk transactions | A list has all of one or nothing, and nothing of a rolled-back one | The model of each query |
+| Offline | A preloaded query stays up to date without a subscriber | Its derived queries against PostgreSQL |
 
-The first check covered the rows up to Access. The second covered the others, Guarantees, Writes without damage, and part of the display rules.
+The first check covered the rows up to Access. The second covered those up to Re-executed queries, Guarantees, Writes without damage, and part of the display rules.
+The third covered the last five, and repeated the second's sharded load.
+
+## The third check
+
+### Runs
+
+These are runs of [the outside check](../docs/contributing/outside-check.md). The last two had three cores, and the product's code of the freeze, 06b17a34.
+
+| Build | Seed | Devices' writes | Transactions | Undone | SQL commits (bulk) | Results | Faults (failovers) | Device kills | Moves | Flagged |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A draft of b0efbd97 | 31 | 647 | 73 | 71 | 185 (5) | 5,409 | 13 (0) | 8 | 2 | 0 |
+| A draft of bd40ac73 | 32 | 792 | 0 | 0 | 172 (10) | 4,395 | 14 (2) | 16 | 1 | 1 needless rejection |
+| b0efbd97 | 33 | 1,113 | 117 | 102 | 318 (13) | 9,423 | 16 (1) | 23 | 3 | 1, by the checker's mistake |
+| bef79f15 | 34 | 1,929 | 139 | 188 | 424 (15) | 13,731 | 29 (2) | 21 | 7 | 1 needless rejection |
+| bef79f15, PostgreSQL 18 | 35 | 1,780 | 168 | 182 | 421 (17) | 12,958 | 26 (3) | 25 | 5 | 0 |
+
+No run lost, repeated, reordered or split a write, or showed a wrong list. Each settled within 6 s. The checker reported each of 20 planted faults, in the
+first and the fourth record. Ten bulk transactions changed about 70 MB, but nothing recorded whether a node summarized them.
+
+The directed cases are not kept, except as reproducers. They ran on drafts, and the first five again on bef79f15.
+
+| Cases | Size |
+|---|---|
+| An edit after a rejected one | 26 forms of guard in 6 histories, with and without transactions |
+| A version that reaches its guard indirectly | 16 forms |
+| Rows from an argument and `WITH`, against the same SQL and another tenant's rows | 53 mutations, of which 35 are refused |
+| Inserts whose key a device computes or cannot compute | 17 forms, with a right and a wrong prediction |
+| A physical restore | 9 writes, of which 6 are transactions |
+| Guards in triggers | 10 ways to refuse |
+| Undo, attachments in the new forms, and preloads | About 25 steps |
+| Transactions of 70 MB beside 22 lists on two nodes | 6, of which one is rolled back and one rolls back to a savepoint |
+
+### Findings
+
+Every wrong answer came from a directed case without any injected fault.
+
+| Finding | Test | State |
+|---|---|---|
+| An inserted row left a `current` list at its confirmation, and stayed missing until a restart, if the device had rightly predicted its key, as from a parent's column or `current_date`. 0.3.0 does that too. | The 17 forms | Fixed in 6c54b976 and checked again |
+| The edit after a rejected one overwrote another writer, if an upsert compared the version of an argument's element. | The 26 forms | Fixed before it landed, and checked again |
+| It also did if a trigger's ordering guard failed as a constraint of the target. | `constraint_hides_ordering_guard_cases.py` | Fixed in 0cd0f1b3 and checked again |
+| It also did if the guard read the version from a row that a write had inserted. | The 16 forms | Fixed in 003942d8 and bef79f15, and checked again |
+| It still does if only a unique key, a `CHECK` or a join inside a view compares the version. | `constraint_or_view_as_guard_overwrites.py` | **Open** |
+| It also does if `-- rows: any` skips the first edit, which is then not rejected. | None | Documented |
+| The rest of a `WITH` statement saw its change through a view, a function or a cascade, unlike in PostgreSQL. | The 53 mutations | Refused, and checked again |
+| With `-- rows: any`, a device predicts an element that is given twice as two updates. The result awaits confirmation. | None | Documented |
+| Twice, a valid write was `dependency_rejected` although every earlier rejection had been reported, 30 s and 12 s before. Both devices had restarted with pending writes. | The load | The first had a list from before that rejection, which is now documented. The second followed a key move and a failover, and is **not traced** |
+
+The checker once compared a list of a killed process with one of its successor. It was corrected, and that record then passed.
+
+### Not covered
+
+Every SDK but `muster device`, encrypted stores, restores under load, row-level security, revocations, overload, and more than 6 devices. The load has no
+preloaded query. The load's own writes give every key, which is why it could not show the first finding.
 
 ## The second check
 
