@@ -61,10 +61,10 @@ impl Reader<'_> {
         let is_argument = |own: &usize| !self.parameters[*own].is_claim;
         let mut arguments = Vec::from_iter(parameters.filter(is_argument));
         let is_direct = !arguments.is_empty();
-        if !is_direct {
+        arguments.extend(operands.indirect_parameters.iter().copied().filter(is_argument));
+        if arguments.is_empty() {
             self.read_paired_columns(range, &operands.names);
         }
-        arguments.extend(operands.indirect_parameters.iter().copied().filter(is_argument));
         let has_argument = |Operand { name, .. }: &&Operand| {
             // `best = CASE WHEN best < :score THEN :score ELSE best END` suits any value of the
             // column. In `SET stock = stock - :count WHERE stock >= :count`, the argument is an amount.
