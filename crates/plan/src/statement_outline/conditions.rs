@@ -337,6 +337,8 @@ impl Reader<'_> {
             (self.outline.relations.len(), self.is_at(range.start, &["with"]));
         let outer_has_unknown_form = std::mem::replace(&mut self.has_unknown_form, is_with);
         let name_count = operands.names.len();
+        let paired_counts =
+            Vec::from_iter(self.outline.relations.iter().map(|own| own.paired_columns.len()));
         for branch in self.split_top(range.clone(), SET_OPERATORS) {
             // The queries of WITH, or a branch in parentheses.
             let select = self.find_top(branch.clone(), &["select"]);
@@ -357,6 +359,14 @@ impl Reader<'_> {
             operand.outer_relations.clear();
         }
         self.read_row_set(&range, first_relation, context.visible, operands);
+        // Each of its columns then counts as compared with its arguments.
+        if self.has_unknown_form
+            && self.list_parameters(range.clone()).any(|own| !self.parameters[own].is_claim)
+        {
+            for (index, relation) in self.outline.relations.iter_mut().enumerate() {
+                relation.paired_columns.truncate(paired_counts.get(index).copied().unwrap_or(0));
+            }
+        }
         if std::mem::replace(&mut self.has_unknown_form, outer_has_unknown_form)
             && context.is_in_value
         {
