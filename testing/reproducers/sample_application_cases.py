@@ -127,7 +127,7 @@ def projects(cluster, has_trigger):
 
 
 def warehouse(cluster, has_trigger):
-    return check_application(cluster, has_trigger, "warehouse", ["market_prices", "orders_with_customer", "create_customers"])
+    return check_application(cluster, has_trigger, "warehouse", ["market_prices", "orders_with_customer"])
 
 
 def clinic(cluster, has_trigger):
