@@ -70,6 +70,7 @@ A push can hold the writes of several keys, so pushes are still checked in each 
 does. The history now has the routing tables, by which the checker tells the two apart.
 
 The move of a small key takes 5 s, and a failover can take longer, so faults at fixed times would miss its steps. The mover therefore pauses in each step until just before that step's fault.
+`key_move.toml` passed with four seeds, two on PostgreSQL 15 and two on 18, and all of each run's 31,000 to 33,000 results checked.
 
 ## Wrong guesses
 
@@ -80,6 +81,7 @@ The move of a small key takes 5 s, and a failover can take longer, so faults at 
 ## Not done
 
 - The checker follows one move per run, on one machine. It holds the target's history in memory with every copied row, so it cannot check a key of 15 million.
+- The target's nodes do not load the key's views before the switch, and its devices wait 3 to 4 s where SQL writers wait 0.3 s (`scale-0.4.0.md`).
 - A key of 15 million rows has not been moved. At the rate above it takes about 20 minutes. Ranges run one after another, and could run side by side in one exported snapshot.
 - A device reports no SDK version, so `muster devices` shows the protocol's.
 - A new device's first write needs every shard. A directory by a hash of the device's id would reduce that to two.
