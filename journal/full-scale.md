@@ -245,3 +245,56 @@ So T1 and T2 each met their figures on nearby builds and missed them on 092ab24.
 `cold-start.md`, `set-rounds.md`, `node-cpu.md` and `database-failover.md` have the changes.
 
 T5, T11, T14, T16, T12 with real loss and the four-shard size were not run. One T4 run and one check failed on a full disk.
+
+## Figures that 0.4.0 has not repeated
+
+**The figures of this section are from earlier commits.** They have not been repeated.
+
+The storms are single runs of commit 092ab24 on one shard, on [separate machines](#method). One shard has a quarter of
+Wicklow: 76 million rows and 10,000 devices, of which half reconnect in 60 s. Shards share nothing during a storm. Times
+are at p99. T7 to T9, T11 and T15 were measured on other commits, on one machine.
+
+| | Case | Required | Result | Verdict |
+|---|---|---|---|---|
+| T2 | A node is killed: its devices' lists | 2 s | 2.27 s | missed |
+| T3 | Every node restarts empty first | lists 2 s; all 30 s | lists 2.70 s; all 2.77 s | lists missed |
+| T4 | The primary is killed, on PostgreSQL 18 | lists 8 s | 10.6 s | missed |
+| T6 | Freshness: quiet; in T2 and T3 | 20 ms; 2 s | 14 to 88 ms in six runs; 1.6 s and 28 s | missed, except in T2 |
+| T7, T8 | One device with the 2 GB share | | See [large sets](../docs/large-sets.md#measurements) | T8 missed: the first sync was slower than in version 0.1.0 |
+| T9 | Bytes per reconnect, in small storms | 1 kB plus 1.3 times the compressed changes | 817 bytes without a change; 1.24 times, and 2.3 times after the nodes lost their disks | missed after a lost disk |
+| T10 | Node CPU and memory per new device, on one 8-core machine | 1.5 ms; 180 kB | 4.2 ms; 265 kB | missed |
+| T11 | A node's throughput from 1 to 8 cores | 75% of linear | 60% for new devices and 65% for reconnects | missed |
+| T13 | T1 with uneven arrivals and depots, and bulk transactions | lists 1.2 s | 1.41 s | missed |
+| T15 | A device beside others' slow queries and writes, on one machine | 250 ms | At most 226 ms in seven cases; 1.0 to 1.7 s beside [a transaction of a million rows](../docs/contributing/isolation.md#measurements) | missed beside such a transaction |
+
+T5 (500 writes on every device) has not been measured on that commit or since.
+`journal/full-scale.md` has every run, and `journal/first-release-figures.md` has the figures of version 0.1.0.
+
+### Bottlenecks
+
+- In **T2**, the surviving node takes over 3,700 connections at once on its 3 cores.
+- In **T3**, the slow devices are those of the first seconds, when no depot's lists are loaded yet. Devices without
+  pending writes go last, so their lists stay stale for up to 36 s.
+- In **T4**, the stream is back 6.3 s after the kill. The backlogs that queued meanwhile then wait for the remaining
+  standby, which shares the nodes' machine.
+
+### Method
+
+The workloads are `workloads/storm_shard*.toml`, run [with the plan](../docs/contributing/machines.md) `workloads/plans/shard.toml` on eight 8-core AMD EPYC virtual machines. They have PostgreSQL 18
+with huge pages and one standby, and two nodes with 3 cores each on one machine, built with the `release` profile.
+
+The machines' speed varies by up to a factor of two, and so do the p99s. In T2 the nodes' machine lost up to 20% of its time to its host.
+
+Links have a round trip of 80 ms and 2 Mbit/s. Ten devices store their large sets on disk. The others store their lists on tmpfs and only verify the sets' deltas.
+
+### The workloads of the comparison with Zero
+
+Zero has not been run again. Version 0.3.0 ran these workloads three times on such a machine, with the
+`release` profile and 24 cores for the clients. Its CPU and throughput are worse than in the table above, so the ratios hold only for version
+0.1.0. The application has no triggers.
+
+| Workload | Figure | 0.3.0 |
+|---|---|---|
+| `peer_cold` | Server CPU per device; p99 | 3.0 ms (2.9 to 3.2); 1.05 s (1.05 to 1.20) |
+| `peer_reconnect` | Server CPU per device; p99 | 0.88 ms (0.85 to 0.90); 0.27 s (0.26 to 0.29). In one run the clients exceeded 70% CPU, which distorts times. |
+| `peer_push` | Mutations/s | 47,100 (45,600 to 49,600) |

@@ -16,8 +16,8 @@ took 270 to 320 us there against 120 to 180 us alone. The rest is cold caches an
 | Admit a transaction when the last one's predicted time is over | Rejected. Without feedback within a window, 20% of error adds 16 transactions |
 | **Compare the execution time per write with its recent minimum, as FAST TCP does with the round trip** | Chosen. The database reports that time. The node's own time gives the ratio of running to executing transactions |
 
-The minimum drifts upwards under lasting load, and is too low after the mix of mutations changes. So all nodes start again from two transactions
-at every fifth second of the wall clock. In the unit test's model, that uses 88 to 99% of 2 to 32 cores.
+The minimum drifts upwards under lasting load, and is too low after the mix of mutations changes. So all nodes start again from 1.5 executing transactions
+at every fifth second of the wall clock. In the unit test's model, that uses 88 to 100% of 2 to 32 cores once backlogs have waited for 1 s. After 0.1 s, a single node uses 49 to 69% of 32 cores.
 
 **Wrong guess:** that a window of 512 writes is enough. With 32 cores and a distant standby that is a tenth of a round trip, and the model used 42% of the cores.
 A window now also lasts for as many transactions as are running.
@@ -75,3 +75,16 @@ by estimate a p99 of 4 s needs less than 70. The prototype, without any of those
 | Skip the check of names if the session has made it since the push arrived | It widens the race with a new object of the same name from milliseconds to the push's time in the queue |
 | Compare the version of the code only at the end of a transaction | After each change of a function, one backlog per session would run twice |
 | One savepoint for several writes | A release of a subtransaction is 2% of a write's instructions, and an error would repeat the others |
+
+## The result
+
+[The manual](../docs/performance.md#a-storm-on-one-machine) has the checked runs of bef79f15, all of which miss their targets. Before this limit, S1's p99 was 0.97, 2.32 and 2.08 s, with 47, 52 and 54 s of database CPU.
+The best run above, 0.58 s, was not repeated: the host of the checked runs withheld 43 to 61 CPU seconds from each of S1's. The first limit was also lowered from 2 to 1.5 after that run, and that was not timed by itself.
+
+- **A distant standby.** In four of five runs, connected devices recovered a stale or lost connection 2 to 10 s after the writers had stopped, within 0.3 s where that was printed. In one, two nodes logged that they were
+  not following the change stream. The cause was not traced. The simulator's convergence probe and its proxy to the standby share a process, which may explain it.
+- **Skew is not solved.** The dominant depot's backlogs still run one after another, at about 3,800 writes a second. Locking a hot row late was not built, and shorter transactions were not timed.
+  By estimate they gain little: one write in 16 needs the hottest row, and a transaction that ends there holds it for about 3 ms, which allows 5,200 writes a second. With a standby 20 ms away that would be 700.
+- **New sessions escape the limit.** After a failover, a session reads the catalogs for longer than the timeout of 100 ms, so all of them start.
+- **`peer_push`** had 38,100 writes a second in one run, against 45,600 to 49,600 in earlier runs of 0.3.0. The run lasts 1.3 s, so the limit's first windows may be the cause. That was not tested.
+- Not run: S4, and a storm of another application. No other example has triggers.
