@@ -79,7 +79,26 @@ The first sync overloads the nodes' tunnels. The devices had last connected with
 Each got a few checkpoints with more and more lists, and then none. I cut the connections of two, and both got checkpoints for their missing lists when they reconnected. That does not tell a session's state from a view's.
 
 The three earlier runs and T14 on the same commit did not stall. Since the third, 0cabcd9c has changed when hydrations start, and eb4e2f50 and bd303a60 when devices are redirected; an older race is as possible. I did not
-ask the nodes what those subscriptions waited for, which `SubscriptionState` would have told. There is no reproducer.
+ask the nodes what those subscriptions waited for, which `SubscriptionState` would have told.
+
+**Proven, with the two multiplexers in one process.** A device can leave a list out of its `Hello` without telling the node. The code is from 475aa8f0, so 0.3.0 has it too.
+
+1. A large first checkpoint is split, and its smaller updates arrive as transfers. They wait for a checkpoint that names their lists. The connection ends before that, and before the device has stored any list.
+2. The next connection gets `Welcome`, and ends without a checkpoint. The digest of its lists is `None`, because none has a membership.
+3. The third one leads to the same node. A list with a waiting update subscribes with that update's digest, so `omit_repeated_lists` takes it for a stored list and omits it. `repeated_lists` is `None`, so the node
+   neither restores it nor sends `RequestLists`. The device waits for a subscription that the node does not have.
+
+If that device stores its other lists and returns to the same node, the digests match, and the node restores those lists with the lowest free ids. Those include the ids of the omitted ones, so the two ends then mean
+different queries by one id. From the code, a list could then be confirmed as `current` by another query's view. That was not run with a device.
+
+**Proven by the eight devices' logs.** Each opened 7 to 13 connections, and stored its first checkpoint after the last of them. Lists 0, 6, 7, 9, 12, 21 and 27 were always in that checkpoint, and 1, 3, 16, 22, 23, 24
+and 28 always arrived. Of four devices of one depot, one got the depot's `depot_stock_to_count` and another its `depot_jobs_at_risk`, while the other three did not.
+
+**Inferred.** That bug is the cause of this stall. The missing lists seem to be those just too large for the first checkpoint, which the first window of transfers carries. It explains the idle nodes, and needs only
+connections that end early, as under this overload. But the logs have no frames and do not say which connections got `Welcome`, and the run was not repeated. Nor do they include the two reconnects, which may have
+reached the other node or shifted the ids.
+
+**Wrong guesses.** A slice without a deadline after 0cabcd9c, a barrier that was lost with the stream, and a lost `ListTransferEvent`. Reading the code found none of them.
 
 ## T12
 

@@ -13,4 +13,3 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | `overload.toml` shortly before 98b0083, at a load average of about 250 | 52 of 130 devices missed the deadline. The only violations were of the two rules that report unfinished writes and lists. Their offline writes had also taken several times as long as in the run that passed, so the load is the likely cause. It [happened again](../fault-tests.md#the-matrix-after-the-new-write-path) on 33f35235. |
 | 37 quick promise checks shortly after 55ffd128, with other seeds and a workload that preferred pending rows | In one, a count had one job more than its list, which is a [limit of an offline result](../../docs/display-rules.md#limits-of-an-offline-result). In another, a claim of a closed job rightly took it out of the closed jobs, which the checker does not expect. |
 | `shard_scaling.toml` on 8 shards shortly before a8f23059, on a device host without idle time | One device showed four lists as `current` until they were 7 s old. Its SDK's thread was probably starved (`../scale-0.4.0.md`). |
-| `storm_full.toml` on bef79f15, in one of four runs on separate machines | After a node had lost its stream in the first sync, 8 of 40,000 connected devices kept some lists `loading` for nine minutes. A reconnect healed the two that were tried ([details](../scale-0.4.0.md#lists-that-stayed-loading)). |
