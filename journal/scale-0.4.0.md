@@ -98,6 +98,8 @@ and 28 always arrived. Of four devices of one depot, one got the depot's `depot_
 connections that end early, as under this overload. But the logs have no frames and do not say which connections got `Welcome`, and the run was not repeated. Nor do they include the two reconnects, which may have
 reached the other node or shifted the ids.
 
+**Fix.** `Hello` omits no list while any has a waiting update. The tests are in `crates/protocol/tests/protocol/repeated_lists.rs`. A device with the SDK of 0.3.0 keeps the bug.
+
 **Wrong guesses.** A slice without a deadline after 0cabcd9c, a barrier that was lost with the stream, and a lost `ListTransferEvent`. Reading the code found none of them.
 
 ## T12

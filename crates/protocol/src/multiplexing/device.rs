@@ -127,9 +127,11 @@ impl DeviceMultiplexer {
     }
 
     /// A node that has forgotten them costs a round trip, which a device with a backlog does not
-    /// risk for a small part of its bytes.
+    /// risk for a small part of its bytes. A list with a waiting update subscribes with that update's
+    /// digest, which `previous_lists` does not cover, so `hello` then omits no list.
     fn omit_repeated_lists(&mut self, hello: &mut Hello) {
         let can_omit = self.has_same_node
+            && !self.lists.has_waiting_update()
             && !hello.streams.iter().any(StreamState::has_backlog)
             && hello.subscriptions.iter().zip(0..).all(|(subscription, id)| subscription.id == id)
             && self.previous_lists == self.lists.hash_lists();

@@ -31,6 +31,11 @@ impl ListReceiver {
         hash_lists(self.lists.values().map(|list| (&list.query, list.digest)))
     }
 
+    /// Whether a list has an update that no checkpoint has named yet.
+    pub fn has_waiting_update(&self) -> bool {
+        self.lists.values().any(|list| !list.updates.is_empty())
+    }
+
     /// If updates of the query are waiting, subscribes to what follows them.
     pub fn add_subscription(&mut self, subscription: &mut Subscription) {
         let (query, digest) =

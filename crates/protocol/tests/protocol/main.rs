@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod columns;
+mod repeated_lists;
 mod transfers;
 
 use muster_plan::{Value, encode_row};
