@@ -89,3 +89,8 @@ and 6.2 for the reproducers. The step `rust` is still the longest, with the suit
 **A lost QUIC uplink.** The device's new detection of a stalled uplink (5 s) ended the connection before the transport's (10 s), which alone switches to TCP.
 The test took 18 to 96 s, and failed 1 of 8 runs. Counting such an end as silence still left 16 to 71 s. With a transport timeout of 2.5 s, 12 runs took 25 s each.
 A downlink that queues acknowledgements for longer than that now also switches to TCP, which was not measured.
+
+**Races that reruns do not show.** A download that follows DDL failed once in CI, and passed 60 times on a loaded machine. Pausing the test's child processes
+at random, each for up to 250 ms and a fifth of the time, failed it 5 times of 30: the node held a lock, and answered `Retry`, which the test did not repeat.
+Under those pauses the suites `cli`, `postgres`, `client` and `cluster` then passed once each. The freshness test failed because a commit was matched with
+the display of an earlier change of its row, which also understated about 1% of the samples. An empty `store_path` got another error while any other test had an encrypted store open.

@@ -1,5 +1,7 @@
 //! Retention, damage and a full disk.
 
+use muster_device::encryption::{EncryptionKey, unlock_store};
+
 use crate::backend::{Backend, OTHER_TECHNICIAN_ID, Source};
 use crate::script::*;
 
@@ -232,6 +234,10 @@ fn a_path_that_is_no_store_is_refused_and_left_as_it_is() {
         Device::open(Config { store_path, ..script.config.clone() }, script.now).err().unwrap()
     };
     assert_eq!(open_path(script.config.store_path.clone()), Error::StoreInUse);
+    // The process also has an encrypted store, whose path each opening compares.
+    let key = EncryptionKey::from_bytes(&[1; 32]).unwrap();
+    let encrypted_path = script.config.store_path.with_extension("encrypted");
+    let _store = unlock_store(&encrypted_path, Some(&key), None).unwrap();
     for path in ["", ":memory:"] {
         assert!(matches!(open_path(path.into()), Error::InvalidOption(_)));
     }

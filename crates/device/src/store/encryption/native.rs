@@ -72,7 +72,9 @@ pub(in crate::store) fn open_connection(
     flags: OpenFlags,
 ) -> Result<Connection, Error> {
     let stores = UNLOCKED_STORES.lock().expect("no holder panics").clone();
-    for store in stores.iter().rev().filter_map(Weak::upgrade) {
+    // An empty path has no absolute form, and the caller refuses it.
+    let stores = stores.iter().filter(|_| !path.as_os_str().is_empty());
+    for store in stores.rev().filter_map(Weak::upgrade) {
         let absolute_path = std::path::absolute(path).map_err(convert_error)?;
         let is_file = |index: &usize| {
             append_suffix(&store.absolute_path, ENCRYPTED_SUFFIXES[*index]) == absolute_path
