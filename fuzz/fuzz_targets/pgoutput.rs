@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|messages: Vec<&[u8]>| {
         match message {
             Message::Relation(_, relation) => {
                 let columns = relation.columns.iter();
-                types = columns.map(|own| Type::from_oid(own.type_id, own.type_modifier)).collect();
+                types = columns.map(|column| Type::from_oid(column.type_id, column.type_modifier)).collect();
             }
             Message::Row { old, new, .. } => {
                 for pair in old.iter().chain(&new).flat_map(|tuple| tuple.iter().zip(&types)) {

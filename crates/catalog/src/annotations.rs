@@ -187,7 +187,7 @@ impl Annotations {
                 ROWS => {
                     let (_, count) = ROW_COUNTS
                         .iter()
-                        .find(|(own, _)| value.eq_ignore_ascii_case(own))
+                        .find(|(item, _)| value.eq_ignore_ascii_case(item))
                         .ok_or_else(|| {
                             let message =
                                 format!("\"{}\" is not a number of rows", value.escape_debug());
@@ -278,15 +278,18 @@ impl Annotations {
 
     /// Refuses a name that is not among `relations`, the tables of all statements.
     pub fn check_names(&self, relations: &[&Relation]) -> Result<()> {
-        let is_table = |name: &[String]| relations.iter().any(|own| is_table_name(name, own));
-        let is_column =
-            |name: &[String]| relations.iter().any(|own| find_named_column(name, own).is_some());
+        let is_table =
+            |name: &[String]| relations.iter().any(|relation| is_table_name(name, relation));
+        let is_column = |name: &[String]| {
+            relations.iter().any(|relation| find_named_column(name, relation).is_some())
+        };
         let unknown = (self.keys.find_unknown_name(is_table))
             .or(self.inputs.find_unknown_name(is_table))
             .or(self.replaced_policies.find_unknown_name(is_table))
             .or(self.unrestricted.find_unknown_name(|name| is_table(name) || is_column(name)));
         let Some((name, line)) = unknown else { return Ok(()) };
-        let mut tables: Vec<&str> = relations.iter().map(|own| &*own.table.name.name).collect();
+        let mut tables: Vec<&str> =
+            relations.iter().map(|relation| &*relation.table.name.name).collect();
         tables.sort_unstable();
         tables.dedup();
         let message = format!("the annotation names \"{name}\", which the definition does not use");
@@ -371,7 +374,7 @@ impl Comment {
             let is_value = match key {
                 NAME => !value.contains(is_separator),
                 ACCESS => strsim::osa_distance(value, "public") <= 1,
-                ROWS => ROW_COUNTS.iter().any(|(own, _)| *own == value),
+                ROWS => ROW_COUNTS.iter().any(|(candidate, _)| *candidate == value),
                 AFTER_RESTORE => strsim::osa_distance(value, "apply") <= 1,
                 SPARE_ROWS => value.parse::<u64>().is_ok(),
                 ELSE_REJECT => {
@@ -401,7 +404,7 @@ impl Comment {
 
 fn parse_rejection_code(text: &str, line: usize) -> Result<String> {
     let is_valid = text.starts_with(|first: char| first.is_ascii_alphabetic())
-        && text.chars().all(|own| own.is_ascii_alphanumeric() || own == '_')
+        && text.chars().all(|character| character.is_ascii_alphanumeric() || character == '_')
         && text.len() <= 63;
     let (message, fix) = match text.escape_debug() {
         code if !is_valid => (
@@ -424,7 +427,7 @@ fn parse_names(text: &str) -> Option<Vec<Vec<String>>> {
     let names = parser.parse_comma_separated(|parser| parser.parse_object_name(false)).ok()?;
     let fold_name = |name: sqlparser::ast::ObjectName| {
         let parts = name.0.iter().map(|part| part.as_ident());
-        parts.map(|part| part.map(|own| fold_identifier(&own.value, own.quote_style))).collect()
+        parts.map(|part| part.map(|part| fold_identifier(&part.value, part.quote_style))).collect()
     };
     names
         .into_iter()
@@ -437,7 +440,7 @@ fn parse_names(text: &str) -> Option<Vec<Vec<String>>> {
 pub(crate) fn format_row_count(count: Option<RowCount>) -> String {
     let (name, _) = ROW_COUNTS
         .iter()
-        .find(|(_, own)| *own == DeclaredRows::Count(count))
+        .find(|(_, candidate)| *candidate == DeclaredRows::Count(count))
         .expect("each has a name");
     format!("-- {ROWS}: {name}")
 }

@@ -23,8 +23,12 @@ pub(crate) async fn check_case_mappings(
         });
     }
     for collation in collations {
-        let is_cased =
-            |own: &char| own.to_lowercase().chain(own.to_uppercase()).any(|other| other != *own);
+        let is_cased = |character: &char| {
+            character
+                .to_lowercase()
+                .chain(character.to_uppercase())
+                .any(|other| other != *character)
+        };
         let letters: Vec<String> =
             ('\u{1}'..='\u{1FFFF}').filter(is_cased).map(String::from).collect();
         let sql = format!(
@@ -36,7 +40,7 @@ pub(crate) async fn check_case_mappings(
             let letter: &str = row.get(0);
             let is_different = |(function, index)| {
                 predict_case(function, letter, &collation)
-                    .is_some_and(|own| *own != *row.get::<_, &str>(index))
+                    .is_some_and(|candidate| *candidate != *row.get::<_, &str>(index))
             };
             if [(Function::Lower, 1), (Function::Upper, 2)].into_iter().any(is_different) {
                 let message = format!(

@@ -86,8 +86,10 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
         if mutable.is_empty() {
             continue;
         }
-        let types =
-            call.arguments.iter().map(|own| format!("pg_typeof((SELECT {own} WHERE false))"));
+        let types = call
+            .arguments
+            .iter()
+            .map(|argument| format!("pg_typeof((SELECT {argument} WHERE false))"));
         let sql = format!("SELECT ARRAY[{}]::oid[]", Vec::from_iter(types).join(", "));
         let types: Vec<u32> = client.query_typed_one(&sql, &[]).await?.get(0);
         // PostgreSQL prefers an exact match, also one whose other parameters have defaults.
@@ -102,8 +104,10 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
         let candidate = mutable.iter().find(|row| {
             let (parameters, is_variadic): (Vec<u32>, bool) = (row.get(4), row.get(5));
             let counts = parameters.len() - row.get::<_, i32>(6) as usize..=parameters.len();
-            let has_types =
-                parameters.iter().zip(&types).all(|(own, actual)| *own == 0 || own == actual);
+            let has_types = parameters
+                .iter()
+                .zip(&types)
+                .all(|(candidate, actual)| *candidate == 0 || candidate == actual);
             immutable.is_empty() || is_variadic || (counts.contains(&types.len()) && has_types)
         });
         if let Some(row) = candidate {
@@ -115,9 +119,9 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
 
 /// Finds each `schema.name(a, b)` and `(a OPERATOR(schema.name) b)` in `sql`, which PostgreSQL has printed.
 fn list_calls(sql: &str) -> Vec<Call> {
-    let tokens = tokenize(sql).0.into_iter().map(|(own, range)| (own.token, range));
+    let tokens = tokenize(sql).0.into_iter().map(|(item, range)| (item.token, range));
     let tokens: Vec<(Token, Range<usize>)> =
-        tokens.filter(|(own, _)| !matches!(own, Token::Whitespace(_))).collect();
+        tokens.filter(|(item, _)| !matches!(item, Token::Whitespace(_))).collect();
     let read_name = |token: &Token| match token {
         Token::Word(word) => Some(fold_identifier(&word.value, word.quote_style)),
         _ => None,
@@ -133,7 +137,7 @@ fn list_calls(sql: &str) -> Vec<Call> {
                 });
             }
             Token::Comma => {
-                groups.last_mut().into_iter().for_each(|own| own.separators.push(range.clone()))
+                groups.last_mut().into_iter().for_each(|item| item.separators.push(range.clone()))
             }
             Token::RParen | Token::RBracket => {
                 let Some(Group { first_index, mut separators, operator }) = groups.pop() else {
@@ -145,7 +149,7 @@ fn list_calls(sql: &str) -> Vec<Call> {
                         read_name(schema).zip(read_name(name))
                     }
                     ([.., (word, start)], [(schema, _), (Token::Period, period), ..])
-                        if read_name(word).is_some_and(|own| own == "operator") =>
+                        if read_name(word).is_some_and(|name| name == "operator") =>
                     {
                         if let Some(outer) = groups.last_mut() {
                             outer.operator =
@@ -158,8 +162,10 @@ fn list_calls(sql: &str) -> Vec<Call> {
                 };
                 let arguments =
                     separators.windows(2).map(|pair| sql[pair[0].end..pair[1].start].trim());
-                let arguments =
-                    arguments.filter(|own| !own.is_empty()).map(convert_argument).collect();
+                let arguments = arguments
+                    .filter(|argument| !argument.is_empty())
+                    .map(convert_argument)
+                    .collect();
                 calls.extend(name.map(|(schema, name)| Call { schema, name, arguments }));
             }
             _ => {}

@@ -112,10 +112,11 @@ async fn check_definitions(
     let mut compilation = compiler.finish();
     let catalog = compilation.catalog.clone();
     for (catalog, plan) in
-        catalog.iter().flat_map(|own| own.queries.iter().map(move |plan| (own, plan)))
+        catalog.iter().flat_map(|item| item.queries.iter().map(move |plan| (item, plan)))
     {
-        let statement = statements.iter().find(|own| own.definition == plan.get_definition_name());
-        let line = statement.map_or(1, |own| own.text.get_line(0));
+        let statement =
+            statements.iter().find(|statement| statement.definition == plan.get_definition_name());
+        let line = statement.map_or(1, |statement| statement.text.get_line(0));
         let problem = check_case_mappings(client, plan, line).await?;
         if let Some(problem) = problem.or(check_role(client, catalog, plan, line).await?) {
             let diagnostic =
@@ -142,13 +143,13 @@ async fn check_definitions(
         let problem = add_query_statement(client, schema, catalog, statement, &mut source).await?;
         // A derived query has a prefix, and cannot be re-executed.
         if let Some(cause) =
-            problem.as_ref().filter(|own| own.is_unsupported && statement.prefix.is_empty())
+            problem.as_ref().filter(|problem| problem.is_unsupported && statement.prefix.is_empty())
         {
             let mut causes = schema.probes.unmaintainable_queries.lock().unwrap();
             has_new_cause |= causes.insert(statement.definition.clone(), cause.clone()).is_none();
         }
-        refusals.extend(problem.map(|own| {
-            own.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))
+        refusals.extend(problem.map(|problem| {
+            problem.into_diagnostic(Severity::Error, QUERIES_FILE, Some(&statement.definition))
         }));
     }
     if has_new_cause {
@@ -160,7 +161,8 @@ async fn check_definitions(
             let problem = find_table_problem(client, catalog, (index, statement)).await?;
             let name = Some(statement.definition.as_str());
             refusals.extend(
-                problem.map(|own| own.into_diagnostic(Severity::Error, statement.file, name)),
+                problem
+                    .map(|problem| problem.into_diagnostic(Severity::Error, statement.file, name)),
             );
         }
     }
@@ -181,7 +183,7 @@ async fn add_query_statement(
     let (name, line) = (statement.definition.as_str(), statement.text.get_line(0));
     let sql = format!("{}{}", statement.prefix, statement.text.sql);
     let parameter_types =
-        Vec::from_iter(statement.parameters.iter().map(|own| own.value_type.clone()));
+        Vec::from_iter(statement.parameters.iter().map(|parameter| parameter.value_type.clone()));
     let is_reexecuted = source.executables.contains_key(name);
     let is_delegated = |root: &Expr| root.contains(|expr| matches!(expr, Expr::Sql(_)));
     let needs_resolution =
@@ -236,7 +238,8 @@ async fn prepare_statement(
     statement: &ServerStatement,
     text: &str,
 ) -> Result<Option<Problem>, tokio_postgres::Error> {
-    let types: Vec<_> = statement.parameters.iter().map(|own| own.value_type.to_sql()).collect();
+    let types: Vec<_> =
+        statement.parameters.iter().map(|parameter| parameter.value_type.to_sql()).collect();
     let types = if types.is_empty() { String::new() } else { format!("({})", types.join(", ")) };
     let prefix = format!("PREPARE muster_check {types} AS {}", statement.prefix);
     let sql = format!("{prefix}{text}");

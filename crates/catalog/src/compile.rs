@@ -131,15 +131,17 @@ impl<'a> Compiler<'a> {
         for mutation in &compiler.mutations {
             let problem = mutation.check_references(&compiler.references).err();
             let name = Some(&*mutation.plan.name);
-            let diagnostic =
-                problem.map(|own| own.into_diagnostic(Severity::Error, MUTATIONS_FILE, name));
+            let diagnostic = problem
+                .map(|problem| problem.into_diagnostic(Severity::Error, MUTATIONS_FILE, name));
             compiler.diagnostics.extend(diagnostic);
         }
         compiler
     }
 
     pub fn finish(mut self) -> Compilation {
-        self.diagnostics.sort_by_key(|own| (own.file.as_os_str() != QUERIES_FILE, own.line));
+        self.diagnostics.sort_by_key(|diagnostic| {
+            (diagnostic.file.as_os_str() != QUERIES_FILE, diagnostic.line)
+        });
         let compilation = Compilation {
             catalog: None,
             diagnostics: self.diagnostics,
@@ -150,9 +152,10 @@ impl<'a> Compiler<'a> {
             return compilation;
         }
         self.queries.sort_by_key(|(definition, _)| definition.source.line);
-        let mutations: Vec<_> = self.mutations.into_iter().map(|own| Arc::new(own.plan)).collect();
+        let mutations: Vec<_> =
+            self.mutations.into_iter().map(|mutation| Arc::new(mutation.plan)).collect();
         let mut queries: Vec<_> =
-            self.queries.into_iter().map(|(_, own)| Arc::new(own.plan)).collect();
+            self.queries.into_iter().map(|(_, item)| Arc::new(item.plan)).collect();
         for index in crate::query::add_public_operands(&mut queries) {
             renew_query_id(&mut queries, index);
         }
@@ -164,7 +167,7 @@ impl<'a> Compiler<'a> {
         // A mutation's id omits its predictions, but a device must download a catalog that adds some.
         for plan in &mutations {
             let predictions =
-                Vec::from_iter(plan.statements.iter().flat_map(|own| &own.predictions));
+                Vec::from_iter(plan.statements.iter().flat_map(|statement| &statement.predictions));
             if !predictions.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, predictions)).to_string().as_bytes()));
             }
@@ -175,35 +178,45 @@ impl<'a> Compiler<'a> {
                 let declaration = json!((plan.id, SHARED_TRANSACTION, &plan.shared_functions));
                 ids.push(hash_bytes(declaration.to_string().as_bytes()));
             }
-            let codes = Vec::from_iter(plan.statements.iter().map(|own| &own.rejection_code));
-            if codes.iter().any(|own| own.is_some()) {
+            let codes =
+                Vec::from_iter(plan.statements.iter().map(|statement| &statement.rejection_code));
+            if codes.iter().any(|code| code.is_some()) {
                 ids.push(hash_bytes(json!((plan.id, ELSE_REJECT, codes)).to_string().as_bytes()));
             }
-            let defaults =
-                Vec::from_iter(plan.statements.iter().flat_map(|own| &own.default_assignments));
+            let defaults = Vec::from_iter(
+                plan.statements.iter().flat_map(|statement| &statement.default_assignments),
+            );
             if !defaults.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, defaults)).to_string().as_bytes()));
             }
-            let forms = Vec::from_iter(plan.statements.iter().flat_map(|own| &own.device_form));
+            let forms =
+                Vec::from_iter(plan.statements.iter().flat_map(|statement| &statement.device_form));
             if !forms.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, forms)).to_string().as_bytes()));
             }
-            let names = Vec::from_iter(plan.statements.iter().flat_map(|own| {
-                own.generated_columns.iter().chain(own.indirect_relations.iter().flatten())
+            let names = Vec::from_iter(plan.statements.iter().flat_map(|statement| {
+                statement
+                    .generated_columns
+                    .iter()
+                    .chain(statement.indirect_relations.iter().flatten())
             }));
             if !names.is_empty() {
                 ids.push(hash_bytes(json!((plan.id, names)).to_string().as_bytes()));
             }
         }
         let secured_tables = self.secured_tables;
-        ids.extend(secured_tables.iter().map(|own| hash_bytes(json!(own).to_string().as_bytes())));
+        ids.extend(
+            secured_tables.iter().map(|table| hash_bytes(json!(table).to_string().as_bytes())),
+        );
         let composed_queries = self.composed_queries;
         ids.extend(
-            composed_queries.iter().map(|own| hash_bytes(json!(own).to_string().as_bytes())),
+            composed_queries.iter().map(|query| hash_bytes(json!(query).to_string().as_bytes())),
         );
         let attachment_columns = Vec::from_iter(self.schema.access.attachment_columns.clone());
         ids.extend(
-            attachment_columns.iter().map(|own| hash_bytes(json!(own).to_string().as_bytes())),
+            attachment_columns
+                .iter()
+                .map(|column| hash_bytes(json!(column).to_string().as_bytes())),
         );
         ids.sort();
         let id = hash_bytes(&ids.iter().flat_map(|id| id.0).collect::<Vec<_>>());
@@ -277,13 +290,14 @@ impl<'a> Compiler<'a> {
     }
 
     fn add_derived_query(&mut self, source: &DefinitionSource, parent_name: &str) -> Result<()> {
-        let find_parent = || self.queries.iter().find(|(own, _)| own.source.name == parent_name);
+        let find_parent =
+            || self.queries.iter().find(|(candidate, _)| candidate.source.name == parent_name);
         let parent = self.composed_results.get(parent_name).or_else(find_parent);
         let (parent_definition, parent) = match parent {
             None => Err("is refused, or is itself derived"),
-            Some((_, own)) if own.plan.parent.is_some() => Err("is itself derived"),
-            Some((_, own)) if own.plan.reexecution.is_some() => Err("is re-executed"),
-            Some((_, own)) if own.result_table.columns.is_empty() => Err("is a count"),
+            Some((_, item)) if item.plan.parent.is_some() => Err("is itself derived"),
+            Some((_, item)) if item.plan.reexecution.is_some() => Err("is re-executed"),
+            Some((_, item)) if item.result_table.columns.is_empty() => Err("is a count"),
             Some(parent) => Ok(parent),
         }
         .map_err(|reason| {
@@ -304,7 +318,7 @@ impl<'a> Compiler<'a> {
         let name = quote_identifier(&select.from[0].name[0]);
         let prefix = format!("WITH {name} AS ({}) ", parent_definition.statements[0].0.sql);
         self.add_statements(QUERIES_FILE, &definition, parameters, &prefix);
-        match self.composed_queries.iter().find(|own| &*own.name == parent_name) {
+        match self.composed_queries.iter().find(|query| &*query.name == parent_name) {
             Some(parent) => {
                 let composed = compose_derived_query(query.plan, parent, select.line)?;
                 compute_id(&composed, select.line)?;
@@ -422,10 +436,9 @@ impl<'a> Compiler<'a> {
             let policies =
                 if policy_tables.contains(&table) { self.schema.policies.as_slice() } else { &[] };
             let fingerprint = PolicySchema::create_fingerprint(policies, &table, &role);
-            let is_named =
-                definition.statements[0].0.table_names.iter().any(|(name, _)| {
-                    self.schema.find_table(name).is_some_and(|own| own.name == table)
-                });
+            let is_named = definition.statements[0].0.table_names.iter().any(|(name, _)| {
+                self.schema.find_table(name).is_some_and(|candidate| candidate.name == table)
+            });
             let compiled = Some(CompiledPolicies { role, fingerprint, is_named });
             self.secured_tables.push(SecuredTable {
                 query: query.plan.name.clone(),

@@ -124,7 +124,7 @@ impl ParsedDefinition {
     pub fn get_access(&self) -> Access<'_> {
         let names = self.parameter_names.iter().enumerate();
         let claims =
-            names.filter_map(|(index, own)| Some((index, get_claim_name(own)?.into()))).collect();
+            names.filter_map(|(index, item)| Some((index, get_claim_name(item)?.into()))).collect();
         Access {
             annotations: &self.annotations,
             claims,
@@ -139,11 +139,11 @@ impl ParsedDefinition {
     pub fn check_annotations(&self, relations: &[&Relation]) -> Result<Vec<QualifiedName>> {
         self.annotations.check_names(relations)?;
         let is_query = !self.is_mutation;
-        let counts = self.annotations.row_counts.iter().map(|own| (ROWS, own.0));
-        let codes = self.annotations.rejection_codes.iter().map(|own| (ELSE_REJECT, own.0));
+        let counts = self.annotations.row_counts.iter().map(|row_count| (ROWS, row_count.0));
+        let codes = self.annotations.rejection_codes.iter().map(|code| (ELSE_REJECT, code.0));
         for (key, line) in counts.chain(codes) {
             let index = self.find_statement_after(line).filter(|_| !is_query);
-            if index.is_none_or(|own| matches!(self.statements[own].1, Statement::Call(_))) {
+            if index.is_none_or(|index| matches!(self.statements[index].1, Statement::Call(_))) {
                 let fix =
                     "put it on its own line before a mutation's INSERT, UPDATE, DELETE or SELECT";
                 return Err(Problem::new(line, format!("\"-- {key}:\" has no effect here"), fix));
@@ -159,9 +159,12 @@ impl ParsedDefinition {
             }
         }
         check_row_security(&self.annotations, relations)?;
-        let replaced =
-            relations.iter().filter(|own| self.annotations.replaced_policies.has_table(own));
-        Ok(BTreeSet::from_iter(replaced.map(|own| own.table.name.clone())).into_iter().collect())
+        let replaced = relations
+            .iter()
+            .filter(|relation| self.annotations.replaced_policies.has_table(relation));
+        Ok(BTreeSet::from_iter(replaced.map(|replaced| replaced.table.name.clone()))
+            .into_iter()
+            .collect())
     }
 
     pub fn create_parameters(&self, types: &[Option<Type>]) -> Result<Vec<Parameter>> {
@@ -172,7 +175,8 @@ impl ParsedDefinition {
                 Problem::new(self.find_parameter_line(index), message, fix)
             })?;
             let claim_name = get_claim_name(name);
-            if let Some(claim) = claim_name.filter(|own| muster_plan::ISSUANCE_CLAIMS.contains(own))
+            if let Some(claim) =
+                claim_name.filter(|claim_name| muster_plan::ISSUANCE_CLAIMS.contains(claim_name))
             {
                 let message =
                     format!("the claim {claim} changes with each token, so devices do not keep it");

@@ -57,8 +57,9 @@ fn explain_composed_query(catalog: &Catalog, query: &ComposedQuery) -> String {
 fn add_block_costs(block: &Block, costs: &mut BTreeSet<&str>) {
     use AggregateFunction::{Array, Json, Text};
     let mut aggregates = block.grouping.iter().flat_map(|grouping| &grouping.aggregates);
-    let has_collection = aggregates.any(|own| matches!(own.function, Array | Json | Text));
-    let has_shared_value = block.subqueries.iter().any(|own| own.key.is_empty());
+    let has_collection =
+        aggregates.any(|aggregate| matches!(aggregate.function, Array | Json | Text));
+    let has_shared_value = block.subqueries.iter().any(|subquery| subquery.key.is_empty());
     for (applies, cost) in [
         (
             has_collection,
@@ -79,9 +80,9 @@ fn add_block_costs(block: &Block, costs: &mut BTreeSet<&str>) {
     ] {
         costs.extend(applies.then_some(cost));
     }
-    block.subqueries.iter().for_each(|own| add_block_costs(&own.block, costs));
+    block.subqueries.iter().for_each(|subquery| add_block_costs(&subquery.block, costs));
     if let BlockInput::Union(branches) = &block.input {
-        branches.iter().for_each(|own| add_block_costs(own, costs));
+        branches.iter().for_each(|branch| add_block_costs(branch, costs));
     }
 }
 
@@ -130,7 +131,10 @@ fn explain_query(plan: &QueryPlan) -> String {
             if let Expr::Sql(call) = expr {
                 lines.push(format!("evaluates {}: {}", call.name, list_inputs(plan, expr)));
             }
-            let name = expr.get_collation().filter(|_| expr.is_delegated()).map(|own| own.to_sql());
+            let name = expr
+                .get_collation()
+                .filter(|_| expr.is_delegated())
+                .map(|collation| collation.to_sql());
             lines.extend(
                 name.map(|name| format!("evaluates under {name}: {}", list_inputs(plan, expr))),
             );
@@ -195,7 +199,9 @@ fn list_inputs(plan: &QueryPlan, expr: &Expr) -> String {
 
 fn explain_mutation(plan: &MutationPlan) -> String {
     let (mut unknown_columns, mut estimated_columns) = (Vec::new(), Vec::new());
-    for statement in plan.statements.iter().flat_map(|own| own.get_device_form().iter_branches()) {
+    for statement in
+        plan.statements.iter().flat_map(|statement| statement.get_device_form().iter_branches())
+    {
         let Some(table) = statement.get_table() else { continue };
         for (index, (column, expr)) in statement.assignments.iter().enumerate() {
             let columns = match statement.find_prediction(index) {
@@ -219,7 +225,8 @@ fn explain_mutation(plan: &MutationPlan) -> String {
         );
     }
     lines.push(format!("cost: {} statement(s) in PostgreSQL", plan.statements.len()));
-    for (statement, number) in plan.statements.iter().zip(1..).filter(|(own, _)| !own.is_plain()) {
+    for (statement, number) in plan.statements.iter().zip(1..).filter(|(item, _)| !item.is_plain())
+    {
         let prediction = match (statement.get_table(), &statement.filter, &statement.conflict) {
             (None, ..) => {
                 "a device does not predict it, and all its results await confirmation".to_owned()
@@ -235,7 +242,7 @@ fn explain_mutation(plan: &MutationPlan) -> String {
     lines.extend(
         plan.policy_role
             .iter()
-            .map(|own| format!("cost: calls run singly, as the role {}", own.name)),
+            .map(|item| format!("cost: calls run singly, as the role {}", item.name)),
     );
     format_paragraph(&plan.name, "mutation", &lines)
 }

@@ -19,7 +19,7 @@ pub(crate) fn push_conjuncts(expr: Expr, conjuncts: &mut Vec<Expr>) {
 /// If `expr` equates a column of `relation` with another expression, returns both.
 pub(crate) fn get_column_equality(expr: &Expr, relation: usize) -> Option<(usize, &Expr)> {
     expr.iter_equal_sides().find_map(|sides| match sides {
-        (Expr::Column(own), other) if own.source == relation => Some((own.column, other)),
+        (Expr::Column(column), other) if column.source == relation => Some((column.column, other)),
         _ => None,
     })
 }

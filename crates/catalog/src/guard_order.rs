@@ -74,8 +74,8 @@ pub(crate) fn count_fallible_conditions(sql: &str) -> usize {
 impl<'a> Rewriter<'a> {
     fn run(sql: &str, parameters: &'a [Parameter], can_repeat_calls: bool) -> (String, Self) {
         let tokens = tokenize(sql).0.into_iter();
-        let mut tokens = (tokens.filter(|(own, _)| !matches!(own.token, Token::Whitespace(_))))
-            .map(|(own, range)| (own.token, &sql[range]));
+        let mut tokens = (tokens.filter(|(item, _)| !matches!(item.token, Token::Whitespace(_))))
+            .map(|(item, range)| (item.token, &sql[range]));
         let mut rewriter = Rewriter { parameters, can_repeat_calls, ..Rewriter::default() };
         let items = rewriter.read_items(&mut tokens);
         let rewritten = rewriter.rewrite_clauses(&items);
@@ -132,9 +132,10 @@ impl<'a> Rewriter<'a> {
                 _ => {}
             }
             if let Token::Placeholder(name) = &item.token {
-                let index = name[1..].parse::<usize>().ok().and_then(|own| own.checked_sub(1));
-                item.has_claim =
-                    index.and_then(|own| self.parameters.get(own)).is_some_and(|own| own.is_claim);
+                let index = name[1..].parse::<usize>().ok().and_then(|item| item.checked_sub(1));
+                item.has_claim = index
+                    .and_then(|index| self.parameters.get(index))
+                    .is_some_and(|item| item.is_claim);
                 item.has_argument = !item.has_claim;
             }
             items.push(item);
@@ -145,17 +146,18 @@ impl<'a> Rewriter<'a> {
     fn describe_group(&mut self, group: &mut Item, previous: Option<&Item>) {
         use Keyword::{ALL, ANY, AS, CAST, EXISTS, IN, SOME};
         let (inner, is_subquery) = (&group.inner, is_subquery(group));
-        let follows =
-            |keywords: &[Keyword]| previous.is_some_and(|own| keywords.contains(&own.keyword));
+        let follows = |keywords: &[Keyword]| {
+            previous.is_some_and(|previous| keywords.contains(&previous.keyword))
+        };
         let end = if group.token == Token::LParen { ")" } else { "]" };
         group.text = format!("{}{}{end}", group.text, self.rewrite_clauses(inner));
-        let operand = inner.split(|own| own.keyword == AS).next().unwrap_or(&[]);
+        let operand = inner.split(|character| character.keyword == AS).next().unwrap_or(&[]);
         group.has_claim = has_claim(inner);
-        group.has_argument = inner.iter().any(|own| own.has_argument);
+        group.has_argument = inner.iter().any(|item| item.has_argument);
         let is_scalar = is_subquery && !follows(&[ALL, ANY, EXISTS, IN, SOME]);
-        group.has_word = is_scalar || (!is_subquery && operand.iter().any(|own| own.has_word));
+        group.has_word = is_scalar || (!is_subquery && operand.iter().any(|item| item.has_word));
         let is_call = group.token == Token::LParen && previous.is_some_and(is_function_name);
-        group.has_call = is_call || inner.iter().any(|own| own.has_call);
+        group.has_call = is_call || inner.iter().any(|item| item.has_call);
         let is_partial_cast = follows(&[CAST]) && !inner.last().is_some_and(is_text_type);
         // A scalar subquery fails if it has two rows.
         group.can_fail = (group.has_word && (is_partial_cast || is_call))
@@ -174,7 +176,7 @@ impl<'a> Rewriter<'a> {
         let clauses = split_clauses(items);
         let texts = clauses.iter().enumerate().map(|(index, clause)| {
             let (first, rest) = (&clause[0], &clause[1..]);
-            let is_conflict = rest.first().is_some_and(|own| own.keyword == CONFLICT);
+            let is_conflict = rest.first().is_some_and(|candidate| candidate.keyword == CONFLICT);
             if first.keyword == ON && !is_conflict && check_can_fail(rest) {
                 self.unguarded_form = Some(UnguardedForm::JoinCondition);
             }
@@ -208,16 +210,16 @@ impl<'a> Rewriter<'a> {
         {
             return format!("({})", self.rewrite_condition(&group.inner, guards));
         }
-        match [Keyword::OR, Keyword::AND].map(|own| split_operands(condition, own)) {
+        match [Keyword::OR, Keyword::AND].map(|item| split_operands(condition, item)) {
             [branches, _] if branches.len() > 1 => {
-                let texts = branches.iter().map(|own| self.rewrite_condition(own, guards));
+                let texts = branches.iter().map(|branch| self.rewrite_condition(branch, guards));
                 Vec::from_iter(texts).join(" or ")
             }
             [_, conjuncts] if conjuncts.len() + guards.len() > 1 => {
                 self.rewrite_conjuncts(&conjuncts, guards)
             }
             _ => {
-                if !condition.iter().any(|own| own.keyword == Keyword::EXISTS) {
+                if !condition.iter().any(|candidate| candidate.keyword == Keyword::EXISTS) {
                     self.fallible_conditions.insert(join_text(condition));
                 }
                 join_text(condition)
@@ -228,36 +230,41 @@ impl<'a> Rewriter<'a> {
     /// What cannot fail comes first. The conjuncts with claims follow, because a function of a claim
     /// can restrict a table that is declared as unrestricted.
     fn rewrite_conjuncts(&mut self, conjuncts: &[&[Item]], guards: &[String]) -> String {
-        let get_rank = |own: &[Item]| match (check_can_fail(own), has_claim(own)) {
+        let get_rank = |element: &[Item]| match (check_can_fail(element), has_claim(element)) {
             (false, _) => 0,
-            (true, true) => 1 + usize::from(own.iter().any(|item| item.has_argument)),
+            (true, true) => 1 + usize::from(element.iter().any(|item| item.has_argument)),
             (true, false) => 3,
         };
         let mut texts =
-            Vec::from_iter(conjuncts.iter().map(|own| self.rewrite_condition(own, &[])));
+            Vec::from_iter(conjuncts.iter().map(|conjunct| self.rewrite_condition(conjunct, &[])));
         let mut guard = String::new();
         // The first condition that can be no guard's copy, and all of later ranks, are evaluated in order.
         let can_repeat_calls = self.can_repeat_calls;
-        let is_moved = |own: &[Item]| !can_repeat_calls && has_claim(own) && has_call(own);
+        let is_moved = |item: &[Item]| !can_repeat_calls && has_claim(item) && has_call(item);
+        let moved_rank = conjuncts
+            .iter()
+            .filter(|conjunct| is_moved(conjunct))
+            .map(|conjunct| get_rank(conjunct))
+            .min();
         let moved_rank =
-            conjuncts.iter().filter(|own| is_moved(own)).map(|own| get_rank(own)).min();
-        let moved_rank =
-            moved_rank.filter(|&rank| conjuncts.iter().any(|own| get_rank(own) > rank));
+            moved_rank.filter(|&rank| conjuncts.iter().any(|conjunct| get_rank(conjunct) > rank));
         let mut chain = Vec::new();
         for rank in 0..=3 {
             let mut next_guards = Vec::new();
             if rank == 0 {
-                let fallible = conjuncts.iter().filter(|own| check_can_fail(own));
+                let fallible = conjuncts.iter().filter(|conjunct| check_can_fail(conjunct));
                 next_guards = [
                     guards,
-                    &Vec::from_iter(fallible.filter_map(|own| relax(own, self.can_repeat_calls))),
+                    &Vec::from_iter(fallible.filter_map(|item| relax(item, self.can_repeat_calls))),
                 ]
                 .concat();
             }
-            for (own, text) in
-                conjuncts.iter().zip(&mut texts).filter(|(own, _)| get_rank(own) == rank)
+            for (item, text) in conjuncts
+                .iter()
+                .zip(&mut texts)
+                .filter(|(candidate, _)| get_rank(candidate) == rank)
             {
-                if moved_rank.is_some_and(|moved| rank > moved || rank == moved && is_moved(own)) {
+                if moved_rank.is_some_and(|moved| rank > moved || rank == moved && is_moved(item)) {
                     chain.push(std::mem::take(text));
                     continue;
                 }
@@ -266,7 +273,7 @@ impl<'a> Rewriter<'a> {
                     self.is_changed = true;
                 }
                 // A copy of a call would repeat its side effects.
-                if has_claim(own) || !has_call(own) {
+                if has_claim(item) || !has_call(item) {
                     next_guards.push(text.clone());
                 }
             }
@@ -275,10 +282,10 @@ impl<'a> Rewriter<'a> {
             }
         }
         if !chain.is_empty() {
-            let conditions = [guard].into_iter().chain(chain).filter(|own| !own.is_empty());
-            texts.retain(|own| !own.is_empty());
+            let conditions = [guard].into_iter().chain(chain).filter(|item| !item.is_empty());
+            texts.retain(|text| !text.is_empty());
             texts.extend(
-                conditions.rev().reduce(|inner, own| format!("case when {own} then {inner} end")),
+                conditions.rev().reduce(|inner, item| format!("case when {item} then {inner} end")),
             );
             self.is_changed = true;
         }
@@ -297,23 +304,23 @@ fn split_clauses(items: &[Item]) -> Vec<&[Item]> {
 
 /// Whether `clause`, which precedes JOIN, ends with one of the join's `kinds`.
 fn has_suffix(clause: &[Item], kinds: &[Keyword]) -> bool {
-    let last = clause.iter().rfind(|own| own.keyword != Keyword::OUTER);
-    last.is_some_and(|own| kinds.contains(&own.keyword))
+    let last = clause.iter().rfind(|candidate| candidate.keyword != Keyword::OUTER);
+    last.is_some_and(|last| kinds.contains(&last.keyword))
 }
 
 /// A condition that holds for every row of the join whose ON is the last of `clauses`.
 fn create_join_guard(clauses: &[&[Item]], can_repeat_calls: bool) -> Option<String> {
     use Keyword::*;
     let [.., before, table, [_, rest @ ..]] = clauses else { return None };
-    let is_end = |own: &Item| {
-        own.token == Token::Comma
-            || [CROSS, FULL, INNER, LEFT, NATURAL, RIGHT].contains(&own.keyword)
+    let is_end = |item: &Item| {
+        item.token == Token::Comma
+            || [CROSS, FULL, INNER, LEFT, NATURAL, RIGHT].contains(&item.keyword)
     };
     let condition = relax(rest.split(is_end).next()?, can_repeat_calls)?;
     if table[0].keyword != JOIN || has_suffix(before, &[RIGHT, FULL]) {
         None
     } else if has_suffix(before, &[LEFT]) {
-        let alias = table.last().filter(|own| matches!(own.token, Token::Word(_)))?;
+        let alias = table.last().filter(|item| matches!(item.token, Token::Word(_)))?;
         Some(format!("({condition} or {} . * is null)", alias.text))
     } else {
         Some(format!("({condition})"))
@@ -323,13 +330,13 @@ fn create_join_guard(clauses: &[&[Item]], can_repeat_calls: bool) -> Option<Stri
 /// A condition that cannot fail and is true whenever `condition` is. `None` stands for true.
 fn relax(condition: &[Item], can_repeat_calls: bool) -> Option<String> {
     use Keyword::*;
-    let relax = |own: &[Item]| relax(own, can_repeat_calls);
+    let relax = |item: &[Item]| relax(item, can_repeat_calls);
     if !check_can_fail(condition)
         && (can_repeat_calls && has_claim(condition) || !has_call(condition))
     {
         return Some(join_text(condition));
     }
-    match [OR, AND].map(|own| split_operands(condition, own)) {
+    match [OR, AND].map(|item| split_operands(condition, item)) {
         [branches, _] if branches.len() > 1 => {
             let texts = branches.into_iter().map(relax).collect::<Option<Vec<_>>>()?;
             return Some(texts.join(" or "));
@@ -340,9 +347,10 @@ fn relax(condition: &[Item], can_repeat_calls: bool) -> Option<String> {
         }
         _ => {}
     }
-    let (group, operator) = condition.split_last().filter(|(own, _)| own.token == Token::LParen)?;
+    let (group, operator) =
+        condition.split_last().filter(|(candidate, _)| candidate.token == Token::LParen)?;
     if !is_subquery(group) {
-        return relax(&group.inner).filter(|_| operator.is_empty()).map(|own| format!("({own})"));
+        return relax(&group.inner).filter(|_| operator.is_empty()).map(|item| format!("({item})"));
     }
     // These operators stay true if the subquery has more rows.
     let quantifier = match operator.last()? {
@@ -351,18 +359,18 @@ fn relax(condition: &[Item], can_repeat_calls: bool) -> Option<String> {
         _ => return None,
     };
     let clauses = split_clauses(&group.inner);
-    let index = clauses.iter().position(|own| own[0].keyword == WHERE)?;
+    let index = clauses.iter().position(|clause| clause[0].keyword == WHERE)?;
     let (head, tail) = (&clauses[..index], &clauses[index + 1..]);
-    let is_plain = |own: &&[Item]| !check_can_fail(own) && !has_call(own);
+    let is_plain = |item: &&[Item]| !check_can_fail(item) && !has_call(item);
     if !head.iter().chain([&operator]).all(is_plain)
         || has_keyword(head[0], &[COUNT, DISTINCT])
-        || operator.iter().any(|own| [NOT, IS].contains(&own.keyword))
-        || operator[1..].iter().any(|own| own.keyword == EXISTS)
-        || tail.iter().any(|own| ![ORDER, LIMIT, FETCH, FOR].contains(&own[0].keyword))
+        || operator.iter().any(|item| [NOT, IS].contains(&item.keyword))
+        || operator[1..].iter().any(|candidate| candidate.keyword == EXISTS)
+        || tail.iter().any(|item| ![ORDER, LIMIT, FETCH, FOR].contains(&item[0].keyword))
     {
         return None;
     }
-    let head = Vec::from_iter(head.iter().map(|own| join_text(own))).join(" ");
+    let head = Vec::from_iter(head.iter().map(|item| join_text(item))).join(" ");
     let filter = relax(&clauses[index][1..])?;
     Some(format!("{} {quantifier}({head} where {filter})", join_text(operator)))
 }
@@ -372,7 +380,7 @@ fn has_call(items: &[Item]) -> bool {
 }
 
 fn has_keyword(items: &[Item], keywords: &[Keyword]) -> bool {
-    items.iter().any(|own| keywords.contains(&own.keyword) || has_keyword(&own.inner, keywords))
+    items.iter().any(|item| keywords.contains(&item.keyword) || has_keyword(&item.inner, keywords))
 }
 
 fn is_text_type(item: &Item) -> bool {
@@ -380,7 +388,7 @@ fn is_text_type(item: &Item) -> bool {
 }
 
 fn is_subquery(item: &Item) -> bool {
-    item.inner.first().is_some_and(|own| own.keyword == Keyword::SELECT)
+    item.inner.first().is_some_and(|candidate| candidate.keyword == Keyword::SELECT)
 }
 
 fn has_claim(items: &[Item]) -> bool {
@@ -405,7 +413,7 @@ fn is_partial_operator(item: &Item) -> bool {
     use Keyword::{ILIKE, LIKE, OPERATOR, SIMILAR, ZONE};
     let total = ["=", "<>", "!=", "<", "<=", ">", ">=", "||", "@>", "<@", "&&", "->", "->>", "?"];
     [ILIKE, LIKE, OPERATOR, SIMILAR, ZONE].contains(&item.keyword)
-        || (item.text.chars().all(|own| "+-*/<>=~!@#%^&|`?".contains(own))
+        || (item.text.chars().all(|character| "+-*/<>=~!@#%^&|`?".contains(character))
             && !total.contains(&item.text.as_str()))
 }
 
@@ -420,8 +428,8 @@ fn check_can_fail(items: &[Item]) -> bool {
             ((pair[0].has_word || pair[0].follows_word) && is_partial_operator(&pair[1]))
                 || (is_partial_operator(&pair[0]) && pair[1].has_word)
         })
-        || items.windows(3).any(|own| {
-            own[0].has_word && own[1].token == Token::DoubleColon && !is_text_type(&own[2])
+        || items.windows(3).any(|pair| {
+            pair[0].has_word && pair[1].token == Token::DoubleColon && !is_text_type(&pair[2])
         })
 }
 

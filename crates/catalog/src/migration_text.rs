@@ -9,9 +9,9 @@ use crate::source::{normalize_file, tokenize};
 pub fn remove_transaction_commands(sql: &str) -> String {
     let mut sql = normalize_file(sql);
     let mut tokens = tokenize(&sql).0;
-    tokens.retain(|(own, _)| !matches!(own.token, Token::Whitespace(_)));
-    for statement in tokens.split(|(own, _)| own.token == Token::SemiColon).rev() {
-        let get_keyword = |index: usize| match statement.get(index).map(|(own, _)| &own.token) {
+    tokens.retain(|(item, _)| !matches!(item.token, Token::Whitespace(_)));
+    for statement in tokens.split(|(candidate, _)| candidate.token == Token::SemiColon).rev() {
+        let get_keyword = |index: usize| match statement.get(index).map(|(item, _)| &item.token) {
             Some(Token::Word(word)) => word.keyword,
             _ => Keyword::NoKeyword,
         };

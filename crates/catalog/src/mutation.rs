@@ -95,8 +95,11 @@ pub(crate) fn compile_mutation<'a>(
         let mut counts = definition.annotations.row_counts.iter();
         let declared =
             counts.rfind(|(line, _)| definition.find_statement_after(*line) == Some(index));
-        let elements =
-            bound.plan_elements(statement, declared.map(|own| own.1), text.get_line(0))?;
+        let elements = bound.plan_elements(
+            statement,
+            declared.map(|declared| declared.1),
+            text.get_line(0),
+        )?;
         let (row_count, listed_keys) = match declared {
             _ if let Some((row_count, _)) = elements => (row_count, Vec::new()),
             Some(&(_, DeclaredRows::Count(row_count))) => (row_count, Vec::new()),
@@ -125,24 +128,28 @@ pub(crate) fn compile_mutation<'a>(
     }
     let parameters = definition.create_parameters(&parameter_types)?;
     for statement in &mut statements {
-        let names =
-            statement.create_outline(&parameters).relations.into_iter().map(|own| own.table_name);
+        let names = statement
+            .create_outline(&parameters)
+            .relations
+            .into_iter()
+            .map(|relation| relation.table_name);
         let (indirect, direct): (Vec<_>, Vec<_>) =
-            names.partition(|own| is_indirect_relation(schema, own));
-        if !indirect.is_empty() || direct.iter().any(|own| statement.may_read_indirectly(own)) {
+            names.partition(|name| is_indirect_relation(schema, name));
+        if !indirect.is_empty() || direct.iter().any(|item| statement.may_read_indirectly(item)) {
             statement.indirect_relations = Some(indirect);
         }
     }
-    let relations: Vec<_> = writes.iter().flat_map(|own| &own.statement.relations).collect();
+    let relations: Vec<_> = writes.iter().flat_map(|write| &write.statement.relations).collect();
     definition.check_annotations(&relations)?;
     let free_values = check_mutation_access(&definition.get_access(), &writes, references)?;
     for (text, _) in definition.statements.iter().filter(|_| !definition.annotations.is_public) {
         check_guard_order(text, &parameters)?;
     }
     let name = definition.source.name.as_str().into();
-    let secured = relations.iter().filter(|own| own.table.has_row_security);
-    let tables =
-        BTreeSet::from_iter(secured.map(|own| own.table.name.clone())).into_iter().collect();
+    let secured = relations.iter().filter(|relation| relation.table.has_row_security);
+    let tables = BTreeSet::from_iter(secured.map(|secured| secured.table.name.clone()))
+        .into_iter()
+        .collect();
     let policy_role = definition.annotations.role.clone().map(|name| PolicyRole { name, tables });
     let mut plan = MutationPlan {
         id: DefinitionId::default(),
@@ -164,8 +171,8 @@ fn check_fallible_sources(definition: &ParsedDefinition, binder: &Binder) -> Res
     let is_claim =
         |expr: &Expr| access.claims.iter().any(|(index, _)| *expr == Expr::Parameter(*index));
     let mut sources = binder.fallible_sources.iter().filter(|_| !definition.annotations.is_public);
-    let Some((line, _)) =
-        sources.find(|(_, conjuncts)| !conjuncts.iter().any(|own| own.contains(is_claim)))
+    let Some((line, _)) = sources
+        .find(|(_, conjuncts)| !conjuncts.iter().any(|conjunct| conjunct.contains(is_claim)))
     else {
         return Ok(());
     };
@@ -203,8 +210,8 @@ fn find_rejection_code(
 
 fn is_indirect_relation(schema: &Schema, name: &str) -> bool {
     use TableKind::*;
-    let mut tables = schema.tables.iter().filter(|own| *own.name.name == *name);
-    tables.any(|own| matches!(own.kind, View | Partition | InheritanceParent))
+    let mut tables = schema.tables.iter().filter(|table| *table.name.name == *name);
+    tables.any(|table| matches!(table.kind, View | Partition | InheritanceParent))
 }
 
 /// The indexes of the statements of a stored `plan` that may affect any number of rows only because
@@ -219,7 +226,7 @@ pub(crate) fn list_unrecognized_guards(
         let types = vec![None; definition.parameter_names.len()];
         let bound = bind_statement(Binder::new(schema, Mode::Mutation, None, types), statement);
         let is_declared =
-            stored.has_key() || bound.is_ok_and(|own| own.choose_row_count().is_none());
+            stored.has_key() || bound.is_ok_and(|bound| bound.choose_row_count().is_none());
         let outline = stored.create_outline(&plan.parameters);
         stored.row_count == Some(RowCount::Any)
             && !is_declared
@@ -326,12 +333,12 @@ fn bind_calls<'a>(mut binder: Binder<'a>, select: &Select) -> Result<BoundStatem
         binder.bind(node)?;
         let (schema, mut calls) = (binder.get_schema(), vec![node.clone()]);
         for operand in node.clone().get_parts_mut().0 {
-            operand.visit_mut(&mut |own| {
-                if let NodeKind::Call(name, _) = &own.kind
+            operand.visit_mut(&mut |item| {
+                if let NodeKind::Call(name, _) = &item.kind
                     && schema.iter_routines(name).any(|routine| routine.can_access_rows)
-                    && own.contains(|kind| matches!(kind, NodeKind::Parameter(_)))
+                    && item.contains(|kind| matches!(kind, NodeKind::Parameter(_)))
                 {
-                    calls.push(own.clone());
+                    calls.push(item.clone());
                 }
             });
         }
@@ -375,11 +382,11 @@ fn bind_insert(
         match item {
             SelectItem::Expression { node, .. } => values.push(bind_value(binder, node)?),
             SelectItem::Wildcard { qualifier, line } => {
-                let has_table = source.from.iter().any(|own| {
-                    !own.name.is_empty()
-                        && qualifier.last().is_none_or(|alias| own.get_alias() == alias)
+                let has_table = source.from.iter().any(|candidate| {
+                    !candidate.name.is_empty()
+                        && qualifier.last().is_none_or(|alias| candidate.get_alias() == alias)
                 });
-                let has_other_source = source.from.iter().any(|own| own.name.is_empty());
+                let has_other_source = source.from.iter().any(|item| item.name.is_empty());
                 if has_table || !has_other_source {
                     return Err(create_wildcard_problem(
                         binder,
@@ -508,7 +515,9 @@ fn add_assignment(
         .filter(|_| contains_unknown(&expr))
         .and_then(|node| binder.bind_prediction(node, value_type))
         .map(|expr| binder.apply_modifier(expr, value_type, modifier));
-    assignments.from_clock.extend(prediction.map(|own| (assignments.predicted.len(), own)));
+    assignments
+        .from_clock
+        .extend(prediction.map(|prediction| (assignments.predicted.len(), prediction)));
     assignments.predicted.push((column, expr));
     Ok(())
 }
@@ -521,14 +530,16 @@ impl<'a> BoundStatement<'a> {
     /// What the access check needs. `plan` is this statement's.
     fn create_write(&self, plan: &Statement, text: &StatementText) -> Write<'a> {
         // After a conflict, the key may be that of another's row, unless that row was updated.
-        let has_own_key =
-            plan.conflict.as_ref().is_none_or(|own| own.is_update && own.updates[0].has_key());
+        let has_own_key = plan
+            .conflict
+            .as_ref()
+            .is_none_or(|conflict| conflict.is_update && conflict.updates[0].has_key());
         let target = plan.rows.first().filter(|_| has_own_key);
         Write {
             statement: access::Statement::new(&self.binder, self.block.clone(), text),
             action: self.action,
             values: self.assignments.influenced.clone(),
-            key: target.map_or_else(Vec::new, |own| own.key.clone()),
+            key: target.map_or_else(Vec::new, |target| target.key.clone()),
             // A call may be an aggregate, which has a row even if its WHERE matches none.
             is_guard: plan.row_count != Some(RowCount::Any)
                 && (self.action != Action::Call || self.is_guard_only()),

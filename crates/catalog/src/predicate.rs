@@ -20,9 +20,10 @@ pub struct Predicate(BTreeSet<String>);
 impl Predicate {
     pub fn from_query(plan: &QueryPlan) -> Self {
         let (names, mut parts) = (PlanNames(plan), BTreeSet::new());
-        parts.extend(plan.reexecution.iter().map(|own| format!("{:?} {}", own.role, own.sql)));
+        parts.extend(plan.reexecution.iter().map(|item| format!("{:?} {}", item.role, item.sql)));
         let limit = plan.limit.filter(|_| plan.is_limit_a_boundary());
-        parts.extend(limit.map(|own| format!("window {own} {}", plan.spare_count.unwrap_or(0))));
+        parts
+            .extend(limit.map(|limit| format!("window {limit} {}", plan.spare_count.unwrap_or(0))));
         for (index, source) in plan.sources.iter().enumerate() {
             let kind = source.link.as_ref().map(|link| link.kind);
             parts.insert(format!("{index} {kind:?} {}", source.table.name));
@@ -41,11 +42,11 @@ impl Predicate {
     /// It includes the columns that get a claim, which restrict an INSERT.
     pub fn from_mutation(plan: &MutationPlan) -> Self {
         let mut parts = BTreeSet::new();
-        parts.extend(plan.policy_role.iter().map(|own| format!("role {}", own.name)));
+        parts.extend(plan.policy_role.iter().map(|item| format!("role {}", item.name)));
         for (index, Statement { sql, action, rows, assignments, row_count, .. }) in
             iter_branches(plan)
         {
-            let table = rows.first().map(|own| own.table.name.to_string());
+            let table = rows.first().map(|row| row.table.name.to_string());
             // The arguments of a call restrict it.
             let guard =
                 restore_parameter_names(plan, if table.is_some() { find_guard(sql) } else { sql });
@@ -99,21 +100,23 @@ impl ExposedColumns {
         // A value that only the server computes may contain an argument.
         for (index, statement) in plan.statements.iter().enumerate() {
             let is_known = |name: &Name| {
-                let values = statement.iter_branches().flat_map(|own| {
-                    let assignments = own.assignments.iter();
+                let values = statement.iter_branches().flat_map(|branch| {
+                    let assignments = branch.assignments.iter();
                     assignments
-                        .filter(|(column, _)| own.rows[0].table.columns[*column].name == *name)
+                        .filter(|(column, _)| branch.rows[0].table.columns[*column].name == *name)
                 });
                 let values = Vec::from_iter(values.map(|(_, value)| value));
                 !values.is_empty() && !values.into_iter().any(contains_unknown)
             };
             let names = statement.create_outline(&plan.parameters).assigned_columns.into_iter();
-            columns.extend(names.filter(|own| !is_known(own)).map(|own| format!("{index} {own}")));
+            columns
+                .extend(names.filter(|name| !is_known(name)).map(|name| format!("{index} {name}")));
         }
         for (index, Statement { rows, assignments, .. }) in iter_branches(plan) {
             let assignments = assignments.iter().filter(|(_, value)| value.contains(is_argument));
             columns.extend(
-                assignments.map(|(own, _)| format!("{index} {}", rows[0].table.columns[*own].name)),
+                assignments
+                    .map(|(item, _)| format!("{index} {}", rows[0].table.columns[*item].name)),
             );
         }
         // An upsert may insert a column and not update it.
@@ -140,7 +143,8 @@ fn list_argument_expressions(plan: &MutationPlan) -> Vec<String> {
     for (index, statement) in plan.statements.iter().enumerate() {
         let outline = statement.create_outline(&plan.parameters);
         for AssignedValue { column, range } in outline.assigned_values {
-            let is_inserted = outline.inserted_ranges.iter().any(|own| own.1 == range);
+            let is_inserted =
+                outline.inserted_ranges.iter().any(|inserted_range| inserted_range.1 == range);
             let mut sql = statement.sql[range].to_owned();
             let mut has_argument = tokenize(&sql).0.iter().any(|(token, _)| {
                 matches!(&token.token, Token::Word(word) if word.value.eq_ignore_ascii_case("excluded"))
@@ -161,9 +165,9 @@ fn list_argument_expressions(plan: &MutationPlan) -> Vec<String> {
 /// Each statement and each update that it makes after a conflict, with the statement's index.
 fn iter_branches(plan: &MutationPlan) -> impl Iterator<Item = (usize, &Statement)> {
     let statements = plan.statements.iter().enumerate();
-    let branches =
-        statements.flat_map(|(index, own)| own.iter_branches().map(move |branch| (index, branch)));
-    branches.filter(|(_, own)| !own.sql.is_empty() || !own.assignments.is_empty())
+    let branches = statements
+        .flat_map(|(index, item)| item.iter_branches().map(move |branch| (index, branch)));
+    branches.filter(|(_, item)| !item.sql.is_empty() || !item.assignments.is_empty())
 }
 
 /// The statement from its first FROM or WHERE on, which may be that of a subquery in a value.

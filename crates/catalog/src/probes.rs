@@ -112,7 +112,7 @@ impl Probes {
     }
 
     pub(crate) fn is_set_function(&self, name: &str) -> bool {
-        let name = name.rsplit_once('.').map_or(name, |(_, own)| own);
+        let name = name.rsplit_once('.').map_or(name, |(_, item)| item);
         self.set_functions.find_answer(name.into()).unwrap_or(false)
     }
 
@@ -139,8 +139,9 @@ impl Probes {
                 .or_else(|error| Ok(Err(format!("PostgreSQL reports: {}", read_objection(error)?))))
         };
         let infer = |sql: String| async move {
-            let convert =
-                |own| Some(convert_type(own)).filter(|own| !matches!(own, Type::Other(_)));
+            let convert = |element| {
+                Some(convert_type(element)).filter(|item| !matches!(item, Type::Other(_)))
+            };
             match client.prepare(&sql).await {
                 Ok(statement) => Ok(statement.params().iter().map(convert).collect()),
                 Err(error) => read_objection(error).map(|_| Vec::new()),
@@ -181,7 +182,7 @@ pub(crate) fn read_objection(error: Error) -> Result<String, Error> {
 async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
     let statement = client.prepare(&format!("SELECT {sql}")).await?;
     let result_type = statement.columns()[0].type_();
-    let names = Vec::from_iter(statement.params().iter().map(|own| get_name(own).to_sql()));
+    let names = Vec::from_iter(statement.params().iter().map(|item| get_name(item).to_sql()));
     let signature = format!("({}) RETURNS {}", names.join(", "), get_name(result_type).to_sql());
     client
         .execute(&format!("CREATE FUNCTION pg_temp.muster_probe{signature} RETURN {sql}"), &[])
@@ -218,7 +219,7 @@ async fn probe_expression(client: &Client, sql: &str) -> Result<Answer, Error> {
         );
     }
     // An untyped argument is a parameter, which a device supplies as text.
-    let convert_argument = |own| match convert_type(own) {
+    let convert_argument = |item| match convert_type(item) {
         Type::Other(other) => {
             Type::Other(OtherType { is_text: true, name: other.name.clone() }.into())
         }
@@ -245,7 +246,7 @@ pub(crate) fn convert_type(value_type: &PostgresType) -> Type {
         (Some(known), _) => known,
         (_, Kind::Domain(base)) => convert_type(base),
         (_, Kind::Enum(labels)) => Type::Enum(
-            EnumType { name, labels: labels.iter().map(|own| own.as_str().into()).collect() }
+            EnumType { name, labels: labels.iter().map(|label| label.as_str().into()).collect() }
                 .into(),
         ),
         _ => Type::from_other_name(name),

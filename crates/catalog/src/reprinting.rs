@@ -41,7 +41,7 @@ pub(crate) async fn list_earlier_prints(
     // A recorded text can name a column or a label that no longer exists.
     let normalize = async |sql: &str| match normalize_expression(client, table, sql).await {
         Err(error)
-            if error.code().is_some_and(|own| matches!(&own.code()[..2], "22" | "3F" | "42")) =>
+            if error.code().is_some_and(|item| matches!(&item.code()[..2], "22" | "3F" | "42")) =>
         {
             Ok(None)
         }
@@ -58,13 +58,13 @@ pub(crate) async fn list_earlier_prints(
         let mut print = policies.to_vec();
         for condition in row.get::<_, Vec<String>>(0) {
             let normalized = normalize(&condition).await?;
-            for (policy, own) in print.iter_mut().zip(&present) {
-                if own.is_some() && *own == normalized {
+            for (policy, candidate) in print.iter_mut().zip(&present) {
+                if candidate.is_some() && *candidate == normalized {
                     policy.condition = condition.clone();
                 }
             }
         }
-        print.sort_by_cached_key(|own| (own.condition.clone(), own.is_permissive));
+        print.sort_by_cached_key(|item| (item.condition.clone(), item.is_permissive));
         prints.push(print);
     }
     Ok(prints)

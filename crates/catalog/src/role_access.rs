@@ -54,6 +54,6 @@ pub async fn find_role_problem(
     // Row-level security without a policy hides every row.
     let is_unchanged = (has_fingerprint(&policies)
         || list_earlier_prints(client, &table.name, &policies).await?.iter().any(has_fingerprint))
-        && has_row_security == policies.iter().any(|own| own.applies_to(&table.name, role));
+        && has_row_security == policies.iter().any(|policy| policy.applies_to(&table.name, role));
     Ok((!is_unchanged).then(|| format!("its policies for the role {role} have changed")))
 }

@@ -82,14 +82,15 @@ pub struct PolicySchema {
 
 impl PolicySchema {
     pub(crate) fn applies_to(&self, table: &QualifiedName, role: &str) -> bool {
-        self.table == *table && self.roles.iter().any(|own| own == role)
+        self.table == *table && self.roles.iter().any(|candidate| candidate == role)
     }
 
     /// Equal exactly if the same conditions among `policies` apply to `table` and `role`.
     pub fn create_fingerprint(policies: &[Self], table: &QualifiedName, role: &str) -> String {
         let applicable = policies.iter().filter(|policy| policy.applies_to(table, role));
-        let conditions: Vec<_> =
-            applicable.map(|own| (own.is_permissive, &own.condition)).collect();
+        let conditions: Vec<_> = applicable
+            .map(|applicable| (applicable.is_permissive, &applicable.condition))
+            .collect();
         let json = serde_json::to_vec(&conditions).expect("booleans and strings are serializable");
         blake3::hash(&json).to_hex()[..32].to_owned()
     }
@@ -247,9 +248,9 @@ pub enum CollationProvider {
 impl Schema {
     /// The routines that a call of `name` can refer to.
     pub(crate) fn iter_routines(&self, name: &str) -> impl Iterator<Item = &RoutineSchema> {
-        self.routines.iter().filter(move |own| match name.split_once('.') {
-            Some(parts) => parts == (&*own.name.schema, &*own.name.name),
-            None => *own.name.name == *name && self.search_path.contains(&own.name.schema),
+        self.routines.iter().filter(move |routine| match name.split_once('.') {
+            Some(parts) => parts == (&*routine.name.schema, &*routine.name.name),
+            None => *routine.name.name == *name && self.search_path.contains(&routine.name.schema),
         })
     }
 
@@ -279,7 +280,7 @@ impl Schema {
             let mut columns = self.tables.iter().flat_map(|table| &table.columns);
             domain.value_type != domain.value_type.strip_modifier()
                 && domain.collation.is_none()
-                && columns.all(|own| !own.type_name.contains(&*domain.name.name))
+                && columns.all(|column| !column.type_name.contains(&*domain.name.name))
         })
     }
 

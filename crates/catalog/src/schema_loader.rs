@@ -199,10 +199,10 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
     }
     for row in client.query(&add_settings(GENERATIONS_SQL), &[&table_oids]).await? {
         let columns =
-            tables.get_mut(&row.get("table_oid")).into_iter().flat_map(|own| &mut own.columns);
+            tables.get_mut(&row.get("table_oid")).into_iter().flat_map(|item| &mut item.columns);
         columns
-            .filter(|own| &*own.name == row.get::<_, &str>("name"))
-            .for_each(|own| own.generation = row.get("sql"));
+            .filter(|column| &*column.name == row.get::<_, &str>("name"))
+            .for_each(|column| column.generation = row.get("sql"));
     }
     for row in client.query(&add_settings(INDEXES_SQL), &[&table_oids]).await? {
         let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };

@@ -85,8 +85,8 @@ pub(crate) fn split_file(sql: &str) -> (String, Vec<DefinitionSource>) {
         let Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) = &token.token else {
             continue;
         };
-        let before =
-            sql[..range.start].trim_end_matches(|own: char| own != '\n' && own.is_whitespace());
+        let before = sql[..range.start]
+            .trim_end_matches(|character: char| character != '\n' && character.is_whitespace());
         if let Some((key, name)) = comment.split_once(':')
             && key.trim().eq_ignore_ascii_case("name")
             && (before.is_empty() || before.ends_with(['\n', ';']))
@@ -281,10 +281,11 @@ impl StatementText {
         for (token, &offset) in self.tokens.iter().zip(&self.offsets).rev() {
             let Token::Placeholder(text) = &token.token else { continue };
             let index = text[1..].parse::<usize>().expect("split_statements has numbered it") - 1;
-            let position = indexes.iter().position(|&own| own == index).unwrap_or_else(|| {
-                indexes.push(index);
-                indexes.len() - 1
-            });
+            let position =
+                indexes.iter().position(|&candidate| candidate == index).unwrap_or_else(|| {
+                    indexes.push(index);
+                    indexes.len() - 1
+                });
             sql.replace_range(offset..offset + text.len(), &format!("${}", position + 1));
         }
         (sql, indexes)

@@ -36,25 +36,25 @@ pub fn list_statement_names(sql: &str) -> StatementNames {
             }
             names.words.insert(name);
         } else if is_untyped_literal(token) {
-            let mut words = text.split(|own: char| !own.is_ascii_alphabetic());
+            let mut words = text.split(|character: char| !character.is_ascii_alphabetic());
             names.has_time_literal |= words.any(|word| {
                 ["now", "today", "tomorrow", "yesterday"].contains(&&*word.to_ascii_lowercase())
             });
         }
     }
     names.is_procedure_call =
-        tokens.first().is_some_and(|own| get_keyword(&own.0) == Keyword::CALL);
-    let mut arguments = tokens.iter().skip_while(|own| own.0 != Token::LParen).skip(1);
+        tokens.first().is_some_and(|token| get_keyword(&token.0) == Keyword::CALL);
+    let mut arguments = tokens.iter().skip_while(|token| token.0 != Token::LParen).skip(1);
     names.passes_only_parameters = names.is_procedure_call
-        && arguments.all(|own| {
-            matches!(own.0, Token::Placeholder(_) | Token::Comma | Token::RParen | Token::EOF)
+        && arguments.all(|argument| {
+            matches!(argument.0, Token::Placeholder(_) | Token::Comma | Token::RParen | Token::EOF)
         });
     names.unused_wildcards = list_unused_wildcards(sql);
     names
 }
 
 fn list_unused_wildcards(sql: &str) -> Vec<Range<usize>> {
-    let tokens = tokenize(sql).0.into_iter().map(|(own, range)| (own.token, range));
+    let tokens = tokenize(sql).0.into_iter().map(|(item, range)| (item.token, range));
     let (tokens, ranges): (Vec<_>, Vec<_>) =
         tokens.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).unzip();
     let find_wildcard = |index: usize| {
@@ -86,7 +86,7 @@ pub(crate) struct Scope {
 pub(crate) fn list_scopes(sql: &str) -> Vec<Scope> {
     let tokens = Vec::from_iter(list_tokens(sql).into_iter().map(|(token, _)| token));
     let has_keyword =
-        |tokens: &[Token], keyword| tokens.iter().any(|own| get_keyword(own) == keyword);
+        |tokens: &[Token], keyword| tokens.iter().any(|token| get_keyword(token) == keyword);
     let create_scope = |range: Range<usize>| {
         let (mut scope, mut names) = (Scope::default(), BTreeSet::new());
         for (index, pair) in (1..).zip(tokens.windows(2)) {
@@ -153,7 +153,7 @@ pub fn create_forwarding_select(select_sql: &str, name: &str) -> String {
 }
 
 fn list_tokens(sql: &str) -> Vec<(Token, &str)> {
-    let tokens = tokenize(sql).0.into_iter().map(|(own, range)| (own.token, &sql[range]));
+    let tokens = tokenize(sql).0.into_iter().map(|(item, range)| (item.token, &sql[range]));
     tokens.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).collect()
 }
 
@@ -167,7 +167,8 @@ fn get_keyword(token: &Token) -> Keyword {
 /// The items of the first select list. The result is empty for a set operation, whose literals are text.
 fn split_select_list<'a, 't>(tokens: &'a [(Token, &'t str)]) -> Vec<&'a [(Token, &'t str)]> {
     use Keyword::*;
-    let Some(select) = tokens.iter().position(|(own, _)| get_keyword(own) == SELECT) else {
+    let Some(select) = tokens.iter().position(|(candidate, _)| get_keyword(candidate) == SELECT)
+    else {
         return Vec::new();
     };
     let (mut items, mut depth, mut start) = (Vec::new(), 0, Some(select + 1));
@@ -228,8 +229,9 @@ fn is_untyped_literal(token: &Token) -> bool {
 
 /// The text of the untyped literal that `item` consists of, apart from parentheses and an alias.
 fn find_literal<'t>(item: &[(Token, &'t str)]) -> Option<&'t str> {
-    let tokens = item.iter().filter(|(own, _)| !matches!(own, Token::LParen | Token::RParen));
-    let tokens = Vec::from_iter(tokens.take_while(|(own, _)| get_keyword(own) != Keyword::AS));
+    let tokens = item.iter().filter(|(item, _)| !matches!(item, Token::LParen | Token::RParen));
+    let tokens =
+        Vec::from_iter(tokens.take_while(|(candidate, _)| get_keyword(candidate) != Keyword::AS));
     match tokens[..] {
         [(literal, text)] | [(literal, text), (Token::Word(_), _)]
             if is_untyped_literal(literal) =>
@@ -270,7 +272,7 @@ mod tests {
             and exists ( select * from v ) and y in ( select * from w )"#;
         let wildcards = list_statement_names(sql).unused_wildcards;
         assert_eq!(
-            Vec::from_iter(wildcards.into_iter().map(|own| &sql[own])),
+            Vec::from_iter(wildcards.into_iter().map(|wildcard| &sql[wildcard])),
             [r#""A b" . *"#, "*"]
         );
         for (sql, expected) in [

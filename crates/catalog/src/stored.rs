@@ -45,7 +45,7 @@ pub fn find_unsafe_definitions(
         exempt_definitions(&schema, catalog, checked_ids, &mut exemptions, AccessRules::default());
     let problems = problems.into_iter();
     let problems =
-        problems.filter(|(id, own)| own.exemption.is_some() || !checked_ids.contains(id));
+        problems.filter(|(id, item)| item.exemption.is_some() || !checked_ids.contains(id));
     let problems = problems.map(|(id, problem)| (id, problem.message));
     let captures = catalog.mutations.iter().filter_map(|plan| {
         let source =
@@ -95,14 +95,14 @@ fn join_reasons(
     for (id, message) in problems {
         reasons.entry(id).or_default().insert(message);
     }
-    reasons.into_iter().map(|(id, own)| (id, Vec::from_iter(own).join("; "))).collect()
+    reasons.into_iter().map(|(id, item)| (id, Vec::from_iter(item).join("; "))).collect()
 }
 
 /// Makes each statement of `plan`, which an earlier release compiled, need a row if its guard was not
 /// recognized then. The id stays, so this reaches pending writes.
 pub fn require_guarded_rows(schema: &Schema, plan: &mut MutationPlan) {
     let mut schema = schema.clone();
-    let rows = plan.statements.iter().flat_map(|own| &own.rows);
+    let rows = plan.statements.iter().flat_map(|statement| &statement.rows);
     schema.search_path.splice(0..0, rows.map(|row| row.table.name.schema.clone()));
     let source = DefinitionSource { name: plan.name.to_string(), line: 1, sql: restore_sql(plan) };
     let Ok(definition) = parse_mutation(&schema, &source) else { return };
@@ -161,7 +161,8 @@ fn check_catalog(
     for plan in
         catalog.queries.iter().filter(|plan| plan.parent.is_none() && plan.reexecution.is_none())
     {
-        let owners = catalog.composed_queries.iter().filter(|own| own.find_parent_name().is_none());
+        let owners =
+            catalog.composed_queries.iter().filter(|query| query.find_parent_name().is_none());
         let outer_restrictions = owners.filter_map(|query| {
             let find_query = |part: usize| &query.parts[part].queries;
             let is_own = |part| find_query(part).iter().any(|(name, _)| *name == plan.name);
@@ -172,8 +173,8 @@ fn check_catalog(
         let outer_restriction = outer_restrictions.max().unwrap_or_default();
         let rules = AccessRules { outer_restriction, ..rules };
         let result = Annotations::parse(&create_source(plan.id, "", ""))
-            .and_then(|own| check_query(schema, catalog, plan, own, rules, &mut references));
-        restrictions.extend(result.iter().map(|&own| (plan.name.clone(), own)));
+            .and_then(|item| check_query(schema, catalog, plan, item, rules, &mut references));
+        restrictions.extend(result.iter().map(|&item| (plan.name.clone(), item)));
         results.push((plan.id, result.and_then(|_| check_hashing(plan))));
     }
     let mutations: Vec<_> = (catalog.mutations.iter())
@@ -188,7 +189,7 @@ fn check_catalog(
         })
         .collect();
     for (id, mutation) in mutations {
-        results.push((id, mutation.and_then(|own| own.check_references(&references))));
+        results.push((id, mutation.and_then(|mutation| mutation.check_references(&references))));
     }
     results.into_iter().filter_map(|(id, result)| Some((id, result.err()?))).collect()
 }
@@ -210,16 +211,18 @@ fn find_outer_restriction(
         BlockInput::Union(branches) => branches.as_slice(),
         _ => &[],
     };
-    let subqueries = block.subqueries.iter().map(|own| (&own.block, restriction));
-    (branches.iter().map(|own| (own, outer)).chain(subqueries))
-        .find_map(|(own, outer)| find_outer_restriction(own, outer, is_own, get_restriction))
+    let subqueries = block.subqueries.iter().map(|subquery| (&subquery.block, restriction));
+    (branches.iter().map(|branch| (branch, outer)).chain(subqueries))
+        .find_map(|(item, outer)| find_outer_restriction(item, outer, is_own, get_restriction))
 }
 
 pub(crate) fn list_parts(input: &BlockInput) -> Vec<usize> {
     match input {
         BlockInput::Part(part) => vec![*part],
         BlockInput::EmptyRow => Vec::new(),
-        BlockInput::Union(blocks) => blocks.iter().flat_map(|own| list_parts(&own.input)).collect(),
+        BlockInput::Union(blocks) => {
+            blocks.iter().flat_map(|block| list_parts(&block.input)).collect()
+        }
         BlockInput::LeftJoin { matched, parents, .. } => {
             [list_parts(matched), list_parts(parents)].concat()
         }
@@ -234,16 +237,16 @@ fn check_query<'a>(
     rules: AccessRules,
     references: &mut References<'a>,
 ) -> Result<Restriction> {
-    let claims = plan.parameters.iter().enumerate().filter(|(_, own)| own.is_claim);
-    let claims = Vec::from_iter(claims.map(|(index, own)| (index, own.name.to_string())));
+    let claims = plan.parameters.iter().enumerate().filter(|(_, item)| item.is_claim);
+    let claims = Vec::from_iter(claims.map(|(index, item)| (index, item.name.to_string())));
     annotations.is_public = claims.is_empty();
     let statement = restore_statement(schema, plan)
         .ok_or_else(|| Problem::new(1, "a table or column that it reads does not exist", ""))?;
-    let tables = statement.relations.iter().map(|own| own.table).filter(|table| {
+    let tables = statement.relations.iter().map(|relation| relation.table).filter(|table| {
         table.has_row_security
             && catalog
                 .iter_secured_tables(&plan.name, &table.name)
-                .any(|own| own.compiled.is_some())
+                .any(|table| table.compiled.is_some())
     });
     let policy_tables = &Vec::from_iter(tables.map(|table| table.name.clone()));
     let access =
@@ -311,7 +314,11 @@ fn restore_statement<'a>(schema: &'a Schema, plan: &QueryPlan) -> Option<Stateme
         excluded: None,
         generated,
         unordered_columns,
-        parameter_types: plan.parameters.iter().map(|own| Some(own.value_type.clone())).collect(),
+        parameter_types: plan
+            .parameters
+            .iter()
+            .map(|parameter| Some(parameter.value_type.clone()))
+            .collect(),
     })
 }
 
@@ -319,7 +326,9 @@ fn restore_statement<'a>(schema: &'a Schema, plan: &QueryPlan) -> Option<Stateme
 fn restore_sql(plan: &MutationPlan) -> String {
     let mut sql = format!("-- {REPLACES_POLICIES}: all\n");
     sql.extend(
-        plan.policy_role.iter().map(|own| format!("-- {ROLE}: {}\n", format_identifier(&own.name))),
+        plan.policy_role
+            .iter()
+            .map(|item| format!("-- {ROLE}: {}\n", format_identifier(&item.name))),
     );
     for statement in &plan.statements {
         if !statement.sql.starts_with("call ") {

@@ -17,7 +17,8 @@ use crate::unmatched_values::list_unmatched_columns;
 /// Returns the query of each such part, with the reason.
 pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, String)> {
     let mut problems = Vec::new();
-    for query in catalog.composed_queries.iter().filter(|own| own.find_parent_name().is_none()) {
+    for query in catalog.composed_queries.iter().filter(|query| query.find_parent_name().is_none())
+    {
         let outputs = (0..query.block.columns.len()).map(|index| (index, false));
         for field in list_hidden_fields(query, &query.block, outputs.collect()) {
             let names = query.parts[field.part].queries.iter();
@@ -36,9 +37,11 @@ pub(crate) fn find_undeclared_inputs(catalog: &Catalog) -> Vec<(DefinitionId, St
 pub fn is_tested_on_device(catalog: &Catalog, name: &str, condition: &str) -> bool {
     let is_read = |item: &FromItem| {
         let mut sources = catalog.iter_parts(name).flat_map(|plan| &plan.sources);
-        item.name.last().is_none_or(|table| sources.any(|own| *own.table.name.name == **table))
+        item.name
+            .last()
+            .is_none_or(|table| sources.any(|source| *source.table.name.name == **table))
     };
-    let is_compiled = |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(own) if !own.from.is_empty() && own.from.iter().all(is_read));
+    let is_compiled = |kind: &NodeKind| matches!(kind, NodeKind::ScalarSubquery(subquery) if !subquery.from.is_empty() && subquery.from.iter().all(is_read));
     parse_expression(condition).is_some_and(|node| node.contains(is_compiled))
 }
 
@@ -52,10 +55,11 @@ struct HiddenField<'a> {
 
 fn list_column_names(plan: &QueryPlan, field: &HiddenField) -> Vec<String> {
     let columns = match field.parent_columns {
-        Some(own) => list_unmatched_columns(plan, own, field.index),
+        Some(columns) => list_unmatched_columns(plan, columns, field.index),
         None => collect_columns(&plan.fields[field.index].expr),
     };
-    let columns = columns.into_iter().map(|own| (&plan.sources[own.source].table, own.column));
+    let columns =
+        columns.into_iter().map(|column| (&plan.sources[column.source].table, column.column));
     let columns = columns.filter(|(table, _)| table.name != CLOCK_TABLE.name);
     columns.map(|(table, index)| format!("{}.{}", table.name, table.columns[index].name)).collect()
 }
@@ -84,7 +88,9 @@ fn list_hidden_fields<'a>(
     outputs: Vec<ShownColumn>,
 ) -> Vec<HiddenField<'a>> {
     // These clauses have always needed the annotation for every input.
-    if block.filter.is_some() || block.grouping.as_ref().is_some_and(|own| own.having.is_some()) {
+    if block.filter.is_some()
+        || block.grouping.as_ref().is_some_and(|grouping| grouping.having.is_some())
+    {
         return Vec::new();
     }
     let shown = Vec::from_iter(outputs.into_iter().flat_map(|(index, is_hidden)| {
@@ -103,7 +109,7 @@ fn list_hidden_fields<'a>(
     if let BlockInput::Union(branches) = &block.input {
         let columns = take_columns(branches[0].columns.len());
         fields.extend(
-            branches.iter().flat_map(|own| list_hidden_fields(query, own, columns.clone())),
+            branches.iter().flat_map(|branch| list_hidden_fields(query, branch, columns.clone())),
         );
     } else if let parts @ [first, ..] = list_parts(&block.input).as_slice() {
         let first = &query.parts[*first];
@@ -119,13 +125,13 @@ fn list_hidden_fields<'a>(
             }
         }
     }
-    for own in block.subqueries.iter().map(|own| &own.block) {
+    for item in block.subqueries.iter().map(|subquery| &subquery.block) {
         let (is_uncorrelated, mut columns) =
-            (own.outer_key.is_empty(), take_columns(own.columns.len()));
+            (item.outer_key.is_empty(), take_columns(item.columns.len()));
         for (_, is_hidden) in &mut columns {
             *is_hidden |= is_uncorrelated && block.input != BlockInput::EmptyRow;
         }
-        fields.extend(list_hidden_fields(query, own, columns));
+        fields.extend(list_hidden_fields(query, item, columns));
     }
     fields
 }
@@ -134,24 +140,28 @@ fn list_hidden_fields<'a>(
 fn list_shown_columns(block: &Block, expr: &Expr, is_hidden: bool) -> Vec<ShownColumn> {
     use AggregateFunction::{Array, Count, Json, Text};
     let operands: Vec<(&Expr, bool)> = match strip_error_check(expr) {
-        Expr::Call { function: Function::Coalesce, arguments: operands, .. } => {
-            operands.iter().enumerate().map(|(index, own)| (own, is_hidden || index > 0)).collect()
-        }
+        Expr::Call { function: Function::Coalesce, arguments: operands, .. } => operands
+            .iter()
+            .enumerate()
+            .map(|(index, item)| (item, is_hidden || index > 0))
+            .collect(),
         Expr::Column(column) => {
-            let aggregate = block.grouping.as_ref().and_then(|own| {
-                own.aggregates.get(column.column.checked_sub(own.input_column_count)?)
+            let aggregate = block.grouping.as_ref().and_then(|grouping| {
+                grouping.aggregates.get(column.column.checked_sub(grouping.input_column_count)?)
             });
             let Some(aggregate) = aggregate else { return vec![(column.column, is_hidden)] };
             let is_collected = matches!(aggregate.function, Array | Count | Json | Text);
             let arguments = aggregate.arguments.iter().filter(|_| is_collected);
-            arguments.chain(&aggregate.filter).map(|own| (own, is_hidden)).collect()
+            arguments.chain(&aggregate.filter).map(|argument| (argument, is_hidden)).collect()
         }
         Expr::Cast { operand, .. } => vec![(operand, is_hidden)],
-        own @ Expr::Case { otherwise, .. } if own.catches_errors() => vec![(otherwise, is_hidden)],
+        item @ Expr::Case { otherwise, .. } if item.catches_errors() => {
+            vec![(otherwise, is_hidden)]
+        }
         _ => Vec::new(),
     };
     operands
         .into_iter()
-        .flat_map(|(own, is_hidden)| list_shown_columns(block, own, is_hidden))
+        .flat_map(|(item, is_hidden)| list_shown_columns(block, item, is_hidden))
         .collect()
 }

@@ -48,7 +48,7 @@ pub(crate) async fn find_table_problem(
     let mutation = catalog.mutations.iter().find(|mutation| &*mutation.name == name);
     let plan = mutation.and_then(|mutation| mutation.statements.get(index));
     let Some(plan) =
-        plan.filter(|own| own.row_count != Some(RowCount::Any) || !own.listed_keys.is_empty())
+        plan.filter(|plan| plan.row_count != Some(RowCount::Any) || !plan.listed_keys.is_empty())
     else {
         return Ok(None);
     };

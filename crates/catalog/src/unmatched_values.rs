@@ -22,20 +22,21 @@ pub(crate) fn list_unmatched_columns(
     }
     let mut null_sources = BTreeSet::new();
     for (index, source) in plan.sources.iter().enumerate() {
-        let Some(link) = source.link.as_ref().filter(|own| own.kind == LinkKind::LeftJoin) else {
+        let Some(link) = source.link.as_ref().filter(|link| link.kind == LinkKind::LeftJoin) else {
             continue;
         };
         let mut conjuncts = source.filter.iter().chain(&source.residual);
         if null_sources.contains(&link.parent)
-            || conjuncts.any(|own| is_never_true(&simplify_expr(own, &null_sources)))
+            || conjuncts.any(|conjunct| is_never_true(&simplify_expr(conjunct, &null_sources)))
         {
             null_sources.insert(index);
         }
     }
     let mut columns = collect_columns(&simplify_expr(&plan.fields[field].expr, &null_sources));
-    let selected = parent_columns.iter().filter(|&&own| own < plan.get_output_columns().len());
-    let selected = Vec::from_iter(selected.map(|&own| &plan.fields[own].expr));
-    columns.retain(|&own| !selected.contains(&&Expr::Column(own)));
+    let selected =
+        parent_columns.iter().filter(|&&column| column < plan.get_output_columns().len());
+    let selected = Vec::from_iter(selected.map(|&selected| &plan.fields[selected].expr));
+    columns.retain(|&column| !selected.contains(&&Expr::Column(column)));
     columns
 }
 
@@ -43,7 +44,7 @@ pub(crate) fn list_unmatched_columns(
 fn simplify_expr(expr: &Expr, null_sources: &BTreeSet<usize>) -> Expr {
     let mut expr = expr.clone();
     rewrite_leaves(&mut expr, &mut |leaf| {
-        if matches!(leaf, Expr::Column(own) if null_sources.contains(&own.source)) {
+        if matches!(leaf, Expr::Column(column) if null_sources.contains(&column.source)) {
             *leaf = create_constant(Value::Null);
         }
     });

@@ -41,10 +41,11 @@ impl DecisionArguments {
         let (mut decisions, mut problems) = (Vec::new(), Vec::new());
         for definition in &outdated {
             let name = &definition.name;
-            let is_named = self.keep_old.iter().flatten().any(|own| **own == **name);
+            let is_named = self.keep_old.iter().flatten().any(|candidate| **candidate == **name);
             let can_resume = is_named || definition.is_exempted;
             let hint = format!("If it is safe, --keep-old={name} resumes it");
-            let is_unchanged = catalog.mutations.iter().any(|own| own.id == definition.id);
+            let is_unchanged =
+                catalog.mutations.iter().any(|mutation| mutation.id == definition.id);
             let needs_name = definition.may_be_unchanged
                 && !self.retires_all
                 && self.retire_old.as_ref().is_some_and(Vec::is_empty);

@@ -27,7 +27,9 @@ pub(crate) async fn connect_any_address(
 ) -> io::Result<Box<dyn ByteStream>> {
     let has_alternative = addresses.len() > 1;
     let silent_addresses = lock(&SILENT_ADDRESSES).clone();
-    addresses.sort_by_key(|address| silent_addresses.iter().position(|own| own == address));
+    addresses.sort_by_key(|address| {
+        silent_addresses.iter().position(|silent_address| silent_address == address)
+    });
     let (stream, address) = race_addresses(addresses).await?;
     stream.set_nodelay(true)?;
     if !has_alternative {
@@ -73,7 +75,7 @@ impl Drop for SilenceMonitor {
     fn drop(&mut self) {
         if !self.has_read && self.connected_at.elapsed() >= SILENT_SOCKET_AGE_MIN {
             let mut addresses = lock(&SILENT_ADDRESSES);
-            addresses.retain(|own| *own != self.address);
+            addresses.retain(|address| *address != self.address);
             if addresses.len() == SILENT_ADDRESS_COUNT_MAX {
                 addresses.remove(0);
             }
@@ -93,7 +95,7 @@ mod tests {
     async fn an_address_that_accepts_and_sends_nothing_is_dialled_last() {
         let first = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let second = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let addresses = [&first, &second].map(|own| own.local_addr().unwrap());
+        let addresses = [&first, &second].map(|item| item.local_addr().unwrap());
         let mut indexes = Vec::new();
         for _ in 0..2 {
             let mut stream = connect_any_address(addresses.to_vec()).await.unwrap();

@@ -86,7 +86,7 @@ impl Clock {
 /// That of the system's time zone, and 0 outside the range of its calendar.
 fn get_utc_offset(unix_s: i64) -> i32 {
     let time = chrono::DateTime::from_timestamp(unix_s, 0);
-    time.map_or(0, |own| own.with_timezone(&chrono::Local).offset().local_minus_utc())
+    time.map_or(0, |time| time.with_timezone(&chrono::Local).offset().local_minus_utc())
 }
 
 impl Driver {
@@ -358,7 +358,7 @@ impl Driver {
                     let dial = Dial {
                         id: connection,
                         url,
-                        ticket: self.ticket.clone().filter(|own| !own.is_expired()),
+                        ticket: self.ticket.clone().filter(|ticket| !ticket.is_expired()),
                         is_oldest: self.connections.is_empty(),
                         is_link_down: self.get_device().is_link_down(),
                     };

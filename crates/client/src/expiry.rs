@@ -86,8 +86,8 @@ impl ExpiringOutputs {
 
     /// When to call [`Self::update_statuses`].
     pub fn get_deadline(&self) -> Option<Duration> {
-        let current = self.results.values().filter(|own| own.status == QueryStatus::Current);
-        current.map(|own| self.expirations[&own.query_id].deadline).min()
+        let current = self.results.values().filter(|result| result.status == QueryStatus::Current);
+        current.map(|current| self.expirations[&current.query_id].deadline).min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -22,7 +22,7 @@ pub use connector::*;
 pub use driver::{Driver, Input};
 pub use events::Events;
 #[cfg(feature = "simulator")]
-pub use muster_device::LightSets;
+pub use muster_device::DigestOnlySets;
 pub use muster_device::encryption::EncryptionKey;
 pub use muster_device::{
     ATTACHMENT_SIZE_MAX, AppliedCheckpoint, AttachmentHash, AttachmentState, AttachmentStatus,

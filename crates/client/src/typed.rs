@@ -69,9 +69,9 @@ impl RowView {
     /// `family` is the [`muster_plan::Type::get_family_name`] of the column in the generated code.
     pub fn get_column<T: DeserializeOwned>(&self, name: &str, family: &str) -> Column<T> {
         let mut columns = self.result.columns.iter().zip(self.row.get_values());
-        match columns
-            .find(|((own, value_type), _)| **own == *name && value_type.get_family_name() == family)
-        {
+        match columns.find(|((candidate, value_type), _)| {
+            **candidate == *name && value_type.get_family_name() == family
+        }) {
             None | Some((_, Value::Unknown)) => Err(ColumnError::Unknown),
             Some(((_, value_type), value)) => serde_json::from_value(value.to_json(value_type))
                 .map_err(|error| ColumnError::Type(error.to_string())),

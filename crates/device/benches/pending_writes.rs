@@ -36,7 +36,7 @@ fn get_default_values() -> Json {
 
 fn create_arguments(parameters: &[Parameter], values: &Json) -> JsonObject {
     let arguments = parameters.iter().filter(|parameter| !parameter.is_claim);
-    arguments.map(|own| (own.name.to_string(), values[&*own.name].clone())).collect()
+    arguments.map(|argument| (argument.name.to_string(), values[&*argument.name].clone())).collect()
 }
 
 fn create_database(catalog: &Catalog) -> Database {
@@ -102,8 +102,9 @@ fn create_device(catalog: &Catalog) -> Script {
     let (database, values) = (create_database(catalog), get_default_values());
     let create_update = |subscription: &Subscription| {
         let plan = iter_lists(catalog).find(|plan| plan.id == subscription.definition).unwrap();
-        let bind =
-            |own: &Parameter| Value::from_json(&own.value_type, &values[&*own.name]).unwrap();
+        let bind = |parameter: &Parameter| {
+            Value::from_json(&parameter.value_type, &values[&*parameter.name]).unwrap()
+        };
         let parameters: Vec<Value> = plan.parameters.iter().map(bind).collect();
         let (entries, is_exhaustive) =
             database.run_query(plan, &parameters).get_membership(plan.get_window_size());

@@ -44,11 +44,12 @@ impl Binding {
 
     /// Computes the values that the device supplies to a derived query, and applies its LIMIT.
     pub fn with_clock(mut self, clock: DeviceClock) -> Result<Self, Error> {
-        if self.plan.parameters.iter().all(|own| own.device_value.is_none()) {
+        if self.plan.parameters.iter().all(|parameter| parameter.device_value.is_none()) {
             return Ok(self);
         }
         let values = clock.bind_parameters(&self.plan.parameters, &self.parameters);
-        self.parameters = values.map_err(|own| Error::from_arguments(&self.plan.name, own))?.into();
+        self.parameters =
+            values.map_err(|error| Error::from_arguments(&self.plan.name, error))?.into();
         if let Some(row_count) = find_limit(&self.plan.parameters, &self.parameters) {
             let plan = Arc::make_mut(&mut self.plan);
             match &mut plan.output {

@@ -34,7 +34,8 @@ impl Definition {
     pub fn list_definitions(catalog: &Catalog) -> impl Iterator<Item = Self> {
         let derived = catalog.queries.iter().filter_map(|plan| {
             let id = plan.parent?;
-            let parent = catalog.queries.iter().find(|own| own.id == id && own.parent.is_none())?;
+            let parent =
+                catalog.queries.iter().find(|query| query.id == id && query.parent.is_none())?;
             Some(Self::Derived { plan: plan.clone(), parent: parent.clone() })
         });
         derived.chain(catalog.composed_queries.iter().map(|plan| Self::Composed {
@@ -79,7 +80,7 @@ impl Definition {
                     let range = (reader.get_row_range(&parameters))
                         .map_err(|error| Error::from_arguments(&plan.name, error))?;
                     let name = part.select_query(range.end);
-                    let part = parts.iter().find(|own| own.name == *name);
+                    let part = parts.iter().find(|part| part.name == *name);
                     let part = part.ok_or_else(|| Error::UnknownQuery(name.to_string()))?;
                     Ok(create_input(part, arguments))
                 };
@@ -92,8 +93,9 @@ impl Definition {
 /// `plan` with those of `arguments` that it has a parameter for.
 fn create_input(plan: &Arc<QueryPlan>, arguments: &JsonObject) -> Input {
     let mut arguments = arguments.clone();
-    arguments
-        .retain(|name, _| plan.parameters.iter().any(|own| !own.is_claim && *own.name == **name));
+    arguments.retain(|name, _| {
+        plan.parameters.iter().any(|parameter| !parameter.is_claim && *parameter.name == **name)
+    });
     (plan.clone(), arguments)
 }
 
@@ -104,7 +106,7 @@ pub(crate) fn bind_composed_parameters(
 ) -> Result<Vec<Value>, Error> {
     let mut parameters = parse_arguments(&plan.parameters, arguments)
         .map_err(|error| Error::from_arguments(&plan.name, error))?;
-    for (index, _) in plan.parameters.iter().enumerate().filter(|(_, own)| own.is_claim) {
+    for (index, _) in plan.parameters.iter().enumerate().filter(|(_, item)| item.is_claim) {
         parameters.insert(index, Value::Null);
     }
     Ok(parameters)
@@ -137,7 +139,7 @@ pub(crate) fn compare_parents(
         find_field(stored, column) != find_field(parent, column).and_then(|index| fields[index])
     };
     let reads_column = |expr: &Expr, is_selected: &dyn Fn(&ColumnRef) -> bool| {
-        expr.contains(|own| matches!(own, Expr::Column(column) if is_selected(column)))
+        expr.contains(|character| matches!(character, Expr::Column(column) if is_selected(column)))
     };
     let is_count = matches!(plan.output, Output::Groups { .. });
     let deciding_fields = (plan.fields.iter().enumerate())

@@ -217,7 +217,7 @@ impl Derived {
         parent_rows: Rows,
     ) {
         self.rows = Rows::default();
-        let parent = parent.filter(|own| self.can_read(&own.binding.plan));
+        let parent = parent.filter(|parent| self.can_read(&parent.binding.plan));
         let (Some(parent), Some(rows)) = (parent, parent_rows.0.clone()) else {
             (self.parent_rows, self.input, self.evaluator, self.error) = Default::default();
             return;
@@ -247,13 +247,16 @@ impl Derived {
             let retained_rows = previous.as_ref().unwrap_or(&self.retained_rows);
             let mut result = query.map(|query| DerivedResult::new(query, retained_rows));
             if let Some(shown_writes) = self.shown_writes.take() {
-                result = result.map(|own| own.resume_from(overlay, self.parent_id, shown_writes));
+                result =
+                    result.map(|result| result.resume_from(overlay, self.parent_id, shown_writes));
             }
             self.evaluator = result.map(|result| (parent.binding.clone(), result));
         }
         let evaluator = self.evaluator.as_mut().map(|(_, evaluator)| evaluator);
         self.rows = Rows(match parent.has_rows() {
-            true => evaluator.and_then(|own| own.get_result(overlay, self.parent_id, input)),
+            true => {
+                evaluator.and_then(|evaluator| evaluator.get_result(overlay, self.parent_id, input))
+            }
             false => Some(input),
         });
     }

@@ -24,10 +24,10 @@ impl ResultChange {
     pub fn compute_diff(&self) -> Diff {
         let no_rows = RowList::default();
         let [previous, rows] = [self.previous.as_ref(), Some(&self.result)].map(|result| {
-            result.and_then(|result| result.rows.0.as_ref()).map_or(&no_rows, |own| &own.rows)
+            result.and_then(|result| result.rows.0.as_ref()).map_or(&no_rows, |item| &item.rows)
         });
-        if self.previous.as_ref().is_some_and(|own| own.columns != self.result.columns) {
-            let [removed, added] = [previous, rows].map(|own| (0..own.len()).collect());
+        if self.previous.as_ref().is_some_and(|previous| previous.columns != self.result.columns) {
+            let [removed, added] = [previous, rows].map(|item| (0..item.len()).collect());
             return Diff { removed, added, changed: Vec::new() };
         }
         let (mut unmatched, mut new_rows) = (HashMap::default(), Vec::new());

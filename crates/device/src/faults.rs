@@ -29,7 +29,7 @@ pub struct Faults {
     pub clock_offset_ms: i64,
     /// Stores no rows of large sets. Every opening of a store must agree on this.
     #[cfg(feature = "simulator")]
-    pub light_sets: Option<&'static crate::LightSets>,
+    pub digest_only_sets: Option<&'static crate::DigestOnlySets>,
     /// Gives each large set a [`crate::LargeSet::checksum`]. Every opening must agree on this.
     #[cfg(feature = "simulator")]
     pub hash_set_row: Option<RowHash>,
@@ -51,7 +51,7 @@ impl Faults {
     /// A light device has its store in memory, and no rows of large sets.
     pub fn is_light(&self) -> bool {
         #[cfg(feature = "simulator")]
-        return self.light_sets.is_some();
+        return self.digest_only_sets.is_some();
         #[cfg(not(feature = "simulator"))]
         false
     }
@@ -73,7 +73,7 @@ impl Faults {
         #[cfg(feature = "test-faults")]
         {
             options.faults.skip_hold = self.skip_hold || self.retire_on_ack;
-            options.faults.skip_gate = options.faults.skip_hold;
+            options.faults.skip_query_hold = options.faults.skip_hold;
             options.faults.hold_written_queries = self.hold_written_queries;
             options.faults.hold_after_verdicts = self.hold_after_verdicts;
             options.faults.skip_admission = self.skip_admission;

@@ -194,15 +194,16 @@ impl JsonAdapter {
                 match (response, change) {
                     (
                         Response::Subscribed { result, is_shared },
-                        Some(SubscriptionChange::Start(own)),
+                        Some(SubscriptionChange::Start(start)),
                     ) => {
-                        lines
-                            .extend(is_shared.then(|| format_result(result, &own.arguments, true)));
-                        self.subscribers.entry(result.query_id).or_default().push(own);
+                        lines.extend(
+                            is_shared.then(|| format_result(result, &start.arguments, true)),
+                        );
+                        self.subscribers.entry(result.query_id).or_default().push(start);
                     }
                     (_, Some(SubscriptionChange::End { key })) => {
                         self.subscribers.retain(|_, all| {
-                            all.extract_if(.., |own| own.key == key).next();
+                            all.extract_if(.., |candidate| candidate.key == key).next();
                             !all.is_empty()
                         })
                     }
@@ -218,13 +219,16 @@ impl JsonAdapter {
         let mut targets = Vec::new();
         for result in results {
             let subscribers = self.subscribers.get(&result.query_id).into_iter().flatten();
-            let forms =
-                BTreeMap::from_iter(subscribers.rev().map(|own| (&own.key, &own.arguments)));
+            let forms = BTreeMap::from_iter(
+                subscribers.rev().map(|subscriber| (&subscriber.key, &subscriber.arguments)),
+            );
             targets.extend(forms.is_empty().then_some((result, &*result.arguments)));
             targets.extend(forms.into_values().map(|arguments| (result, arguments)));
         }
         let numbered = targets.iter().zip(1..);
-        numbered.map(|(own, number)| format_result(own.0, own.1, number == targets.len())).collect()
+        numbered
+            .map(|(item, number)| format_result(item.0, item.1, number == targets.len()))
+            .collect()
     }
 }
 
@@ -339,8 +343,8 @@ fn add_rows(line: &mut Json, result: &QueryResult, rows: &[Arc<Row>]) {
             let predicted = Vec::from_iter(result.iter_predicted_columns(row));
             let defaults = row
                 .iter_provisional_columns()
-                .filter(|&own| row.get_predicted_columns().all(|other| other != own));
-            let defaults = Vec::from_iter(defaults.map(|own| &result.columns[own].0));
+                .filter(|&column| row.get_predicted_columns().all(|other| other != column));
+            let defaults = Vec::from_iter(defaults.map(|item| &result.columns[item].0));
             json!({"index": index, "unknown_columns": unknown, "predicted_columns": predicted,
                 "default_columns": defaults, "has_unknown_rank": row.has_unknown_rank()})
         })

@@ -41,5 +41,5 @@ pub use muster_protocol::{
 };
 pub use request::*;
 #[cfg(feature = "simulator")]
-pub use sets::LightSets;
+pub use sets::DigestOnlySets;
 pub use store::{delete_encrypted_store, delete_store, encryption, get_ticket_path};

@@ -204,8 +204,8 @@ impl Query {
     }
 
     pub fn has_computed_rows(&self) -> bool {
-        self.derived.iter().any(|own| own.rows.0.is_some())
-            || self.composed.iter().any(|own| own.rows.0.is_some())
+        self.derived.iter().any(|item| item.rows.0.is_some())
+            || self.composed.iter().any(|item| item.rows.0.is_some())
     }
 
     /// False for a query that has a membership in both versions, which `confirmed` switches by itself.
@@ -215,8 +215,8 @@ impl Query {
 
     /// Its parent or its parts.
     pub fn list_input_ids(&self) -> Vec<QueryId> {
-        let part_ids = self.composed.iter().flat_map(|own| own.part_ids.iter().copied());
-        part_ids.chain(self.derived.iter().map(|own| own.parent_id)).collect()
+        let part_ids = self.composed.iter().flat_map(|item| item.part_ids.iter().copied());
+        part_ids.chain(self.derived.iter().map(|item| item.parent_id)).collect()
     }
 
     pub fn get_status(&self, is_paused: bool, now: Duration) -> QueryStatus {
@@ -255,7 +255,7 @@ impl Query {
 
     pub fn get_shown_binding(&self) -> Option<&Binding> {
         let confirmed = self.confirmed.as_ref().map(|confirmed| &confirmed.binding);
-        confirmed.or(self.derived.as_ref().map(|own| &own.binding)).or(self.target.as_ref())
+        confirmed.or(self.derived.as_ref().map(|derived| &derived.binding)).or(self.target.as_ref())
     }
 
     /// `None` if its own membership is shown in place of the composed rows.
@@ -468,7 +468,8 @@ impl Composed {
         inputs: &[Input],
         part_ids: &[QueryId],
     ) -> Result<Self, Error> {
-        let columns = plan.columns.iter().map(|own| (own.name.clone(), own.value_type.clone()));
+        let columns =
+            plan.columns.iter().map(|column| (column.name.clone(), column.value_type.clone()));
         let values =
             clock.bind_parameters(&plan.parameters, &bind_composed_parameters(plan, arguments)?);
         Ok(Self {
@@ -476,7 +477,7 @@ impl Composed {
             plan: plan.clone(),
             parameters: values.map_err(|error| Error::from_arguments(&plan.name, error))?,
             part_ids: part_ids.into(),
-            can_be_large_set: inputs.first().is_some_and(|(own, _)| plan.can_be_large_set(own)),
+            can_be_large_set: inputs.first().is_some_and(|(item, _)| plan.can_be_large_set(item)),
             part_plans: inputs.iter().map(|(plan, _)| plan.clone()).collect(),
             part_rows: Vec::new(),
             composition: Composition::default(),

@@ -19,11 +19,12 @@ const SAMPLE_COUNT: u32 = 100;
 const PENDING_COUNT_MIN: u32 = 500;
 
 fn main() {
-    let arguments = Vec::from_iter(std::env::args().skip(1).filter(|own| !own.starts_with('-')));
-    let pending_count_max = arguments.iter().find_map(|own| own.parse().ok()).unwrap_or(50_000);
-    let filter = arguments.iter().find(|own| own.parse::<u32>().is_err());
+    let arguments = Vec::from_iter(std::env::args().skip(1).filter(|item| !item.starts_with('-')));
+    let pending_count_max =
+        arguments.iter().find_map(|argument| argument.parse().ok()).unwrap_or(50_000);
+    let filter = arguments.iter().find(|argument| argument.parse::<u32>().is_err());
     println!("median at {PENDING_COUNT_MIN} and at {pending_count_max} pending writes");
-    for query in QUERIES.into_iter().filter(|own| filter.is_none_or(|name| own.0 == *name)) {
+    for query in QUERIES.into_iter().filter(|query| filter.is_none_or(|name| query.0 == *name)) {
         print!("{:26}", query.0);
         for (name, write) in WRITES {
             let (mut wicklow, mut durations) = (create_wicklow(query), Vec::new());

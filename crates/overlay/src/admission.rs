@@ -22,19 +22,23 @@ impl LoggedMutation {
 
     /// Whether the writes to `row` leave every condition of `query` as it was.
     pub fn keeps_conditions(&self, query: &CompiledQuery, row: &RowId) -> bool {
-        let test_effect = |adds_rows| self.test_effect(query, |own| own == row, adds_rows);
+        let test_effect =
+            |adds_rows| self.test_effect(query, |candidate| candidate == row, adds_rows);
         [true, false].map(test_effect) == [Truth::NotTrue; 2]
     }
 
     /// Whether `others` assign each column of the predicate of `query` that the writes to `row` assign.
     pub fn is_repeated_by(&self, others: &[Arc<Self>], query: &CompiledQuery, row: &RowId) -> bool {
         let iter_columns = |mutation| Self::iter_assigned_columns(mutation, row);
-        (iter_columns(self).filter(|&column| query.is_predicate_column(row.table, column)))
-            .all(|column| others.iter().any(|other| iter_columns(other).any(|own| own == column)))
+        (iter_columns(self).filter(|&column| query.is_predicate_column(row.table, column))).all(
+            |column| {
+                others.iter().any(|other| iter_columns(other).any(|candidate| candidate == column))
+            },
+        )
     }
 
     pub fn iter_assigned_columns(&self, row: &RowId) -> impl Iterator<Item = usize> {
-        self.writes.iter_row(row).flat_map(|write| &write.assignments).map(|own| own.0)
+        self.writes.iter_row(row).flat_map(|write| &write.assignments).map(|item| item.0)
     }
 
     fn test_effect(
@@ -65,12 +69,13 @@ fn test_write(
 ) -> Truth {
     let compiled = &query.sources[source];
     let [counts_gain, counts_loss] =
-        [!adds_rows, adds_rows].map(|own| compiled.is_positive != Some(own));
+        [!adds_rows, adds_rows].map(|item| compiled.is_positive != Some(item));
     let mut after = before.clone();
     write.apply_to_image(&mut after);
     let is_changed = |column: usize| {
-        let [old, new] = [before, &after].map(|own| own.get_datum(column).get_certain_value());
-        write.assignments.iter().any(|own| own.0 == column) && (old != new || is_unknown(new))
+        let [old, new] = [before, &after].map(|item| item.get_datum(column).get_certain_value());
+        write.assignments.iter().any(|assignment| assignment.0 == column)
+            && (old != new || is_unknown(new))
     };
     let mut columns = compiled.relation_columns.iter().chain(&compiled.order_columns).copied();
     match write.action {
@@ -98,7 +103,7 @@ fn test_write(
     };
     (compiled.filter_reads.iter().enumerate())
         .filter(|(_, reads)| {
-            reads.columns.iter().any(|&own| is_changed(query.get_column_number(own)))
+            reads.columns.iter().any(|&column| is_changed(query.get_column_number(column)))
         })
         .fold(Truth::NotTrue, |truth, (index, _)| {
             combine_truths(truth, test_change(index), Truth::True)

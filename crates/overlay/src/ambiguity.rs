@@ -35,7 +35,7 @@ impl Overlay {
     /// `id` removes.
     pub fn may_restore_rollback(&self, id: MutationId, watermark: MutationId) -> bool {
         let mut rows =
-            self.log.get_mutation(id).into_iter().flat_map(|own| own.iter_written_rows());
+            self.log.get_mutation(id).into_iter().flat_map(|item| item.iter_written_rows());
         rows.any(|row| {
             let may_restore =
                 |(&query_id, RegisteredQuery { query, .. }): (_, &RegisteredQuery)| {

@@ -119,14 +119,15 @@ impl ImageSource for Capture<'_> {
         };
         let mut images: Vec<_> = match statement.find_lookup(parameters) {
             Some((column, values)) => {
-                values.chunks(1).flat_map(|own| find_rows(&[column], own)).collect()
+                values.chunks(1).flat_map(|chunk| find_rows(&[column], chunk)).collect()
             }
             None => find_rows(&[], &[]),
         };
         // Only the search finds a set's other rows, whichever of them happen to be loaded.
         images.retain(|(row, _)| {
-            let mut lists = self.local.memberships.iter().filter(|own| !own.is_partial);
-            self.local.log.has_row(row) || lists.any(|own| own.get_image(row).0.is_some())
+            let mut lists =
+                self.local.memberships.iter().filter(|membership| !membership.is_partial);
+            self.local.log.has_row(row) || lists.any(|list| list.get_image(row).0.is_some())
         });
         match self.local.list_stored_targets(statement, parameters, &mut self.set_searches) {
             Ok(keys) => images.extend(keys.iter().map(|key| {
@@ -227,7 +228,7 @@ impl<'a> Capture<'a> {
     /// Stores the rows around each write from which `query` could admit, keep or project an entry.
     pub fn add_query(&mut self, query: &CompiledQuery, members: Option<&Members>) {
         self.add_plan(query, members, &[]);
-        query.unhashed.iter().for_each(|own| self.add_plan(own, members, &query.hashed_tables));
+        query.unhashed.iter().for_each(|item| self.add_plan(item, members, &query.hashed_tables));
     }
 
     /// No entry links a root to a row of `hashed_tables`, so every write to one needs its roots.

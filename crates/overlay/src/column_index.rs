@@ -88,7 +88,7 @@ pub(crate) fn visit_column_values(
             visitor(&write.row.key, ColumnValue::Constant(Key::new()), is_insert);
             continue;
         };
-        let key_value = write.iter_key_columns().find(|(own, _)| *own == column);
+        let key_value = write.iter_key_columns().find(|(candidate, _)| *candidate == column);
         let image = mutation.images.get(&write.row);
         let is_known_before = is_insert
             || key_value.is_some()
@@ -96,24 +96,26 @@ pub(crate) fn visit_column_values(
         if !is_known_before {
             visitor(&write.row.key, ColumnValue::Unknown, false);
         }
-        let value = match (key_value, write.assignments.iter().find(|(own, _)| *own == column)) {
-            (Some((_, value)), _) => ColumnValue::Constant(encode_key([value])),
-            (_, Some((_, None))) => ColumnValue::Relative,
-            (_, Some((_, Some(datum)))) if !is_unknown(&datum.value) && !datum.is_predicted => {
-                ColumnValue::Constant(encode_key([&datum.value]))
-            }
-            // A statement's condition finds a row by its predicted value too.
-            (_, Some((_, Some(datum)))) if datum.is_predicted => {
-                visitor(
-                    &write.row.key,
-                    ColumnValue::Constant(encode_key([&datum.value])),
-                    is_insert,
-                );
-                ColumnValue::Unknown
-            }
-            (_, None) => continue,
-            _ => ColumnValue::Unknown,
-        };
+        let value =
+            match (key_value, write.assignments.iter().find(|(candidate, _)| *candidate == column))
+            {
+                (Some((_, value)), _) => ColumnValue::Constant(encode_key([value])),
+                (_, Some((_, None))) => ColumnValue::Relative,
+                (_, Some((_, Some(datum)))) if !is_unknown(&datum.value) && !datum.is_predicted => {
+                    ColumnValue::Constant(encode_key([&datum.value]))
+                }
+                // A statement's condition finds a row by its predicted value too.
+                (_, Some((_, Some(datum)))) if datum.is_predicted => {
+                    visitor(
+                        &write.row.key,
+                        ColumnValue::Constant(encode_key([&datum.value])),
+                        is_insert,
+                    );
+                    ColumnValue::Unknown
+                }
+                (_, None) => continue,
+                _ => ColumnValue::Unknown,
+            };
         visitor(&write.row.key, value, is_insert);
     }
 }

@@ -134,7 +134,7 @@ impl CompiledQuery {
                 Some(LinkKind::InnerJoin) => sources[parent].is_positive,
                 Some(LinkKind::Subquery) => (sources[parent].is_positive)
                     .zip(find_polarity(&plan, index))
-                    .map(|(outer, own)| outer == own),
+                    .map(|(outer, candidate)| outer == candidate),
             };
             let outer_reads = find_outer_reads(&plan, index);
             let keeps_its_list = || {
@@ -225,7 +225,7 @@ impl CompiledQuery {
 
     /// The tables of the sources, and those that they stand for.
     fn iter_tables(&self) -> impl Iterator<Item = TableId> {
-        self.sources.iter().map(|own| own.table.id).chain(self.hashed_tables.iter().copied())
+        self.sources.iter().map(|source| source.table.id).chain(self.hashed_tables.iter().copied())
     }
 
     pub fn shares_table(&self, other: &Self) -> bool {
@@ -314,26 +314,30 @@ impl CompiledQuery {
     /// Whether `column` of `table`, which may be hashed, decides which root rows match.
     pub fn is_predicate_column(&self, table: TableId, column: usize) -> bool {
         let query = self.unhashed.as_deref().unwrap_or(self);
-        (query.iter_sources(table))
-            .any(|source| query.iter_predicate_columns(source).any(|own| own == column))
+        (query.iter_sources(table)).any(|source| {
+            query.iter_predicate_columns(source).any(|predicate_column| predicate_column == column)
+        })
     }
 
     /// The `relation_columns` of `source`, without those that only select the values of left joins.
     pub fn list_matching_relation_columns(&self, source: usize) -> Vec<usize> {
-        let is_left_join = |own: usize| self.sources[own].kind == Some(LinkKind::LeftJoin);
-        let others = || self.sources.iter().filter(|own| own.kind != Some(LinkKind::LeftJoin));
-        let reads = || others().flat_map(|own| &own.residual_reads).flat_map(|own| &own.columns);
-        if reads().any(|own| is_left_join(own.source))
-            || others().any(|own| is_left_join(own.parent))
+        let is_left_join = |index: usize| self.sources[index].kind == Some(LinkKind::LeftJoin);
+        let others =
+            || self.sources.iter().filter(|source| source.kind != Some(LinkKind::LeftJoin));
+        let reads =
+            || others().flat_map(|item| &item.residual_reads).flat_map(|item| &item.columns);
+        if reads().any(|item| is_left_join(item.source))
+            || others().any(|item| is_left_join(item.parent))
         {
             return self.sources[source].relation_columns.clone();
         }
-        let children = others().filter(|own| own.parent == source);
+        let children = others().filter(|candidate| candidate.parent == source);
         let own_link = self.sources[source].link_columns.iter().filter(|_| !is_left_join(source));
-        let columns =
-            reads().filter(|own| own.source == source).map(|&own| self.get_column_number(own));
+        let columns = reads()
+            .filter(|candidate| candidate.source == source)
+            .map(|&item| self.get_column_number(item));
         children
-            .flat_map(|own| &own.parent_link_columns)
+            .flat_map(|child| &child.parent_link_columns)
             .chain(own_link)
             .copied()
             .chain(columns)

@@ -193,7 +193,8 @@ impl<'a> EntryPath<'a> {
         else {
             return None;
         };
-        let values = [left, right].map(|own| self.find_value(own.source, own.column, own.source));
+        let values =
+            [left, right].map(|item| self.find_value(item.source, item.column, item.source));
         let (operand, value) = match (function, values) {
             (Function::Add, [Value::Unknown, Value::Int(other)]) => {
                 (left, result.checked_sub(*other))

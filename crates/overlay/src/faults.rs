@@ -10,7 +10,7 @@ pub struct Faults {
     /// No shown row is retained.
     pub skip_hold: bool,
     /// No query is held.
-    pub skip_gate: bool,
+    pub skip_query_hold: bool,
     /// Every query is held while a write to one of its tables is undecided.
     pub hold_written_queries: bool,
     /// A query that has had such a write stays held after its verdict.

@@ -44,16 +44,16 @@ fn describe_conditions(query: &CompiledQuery, source: usize) -> impl PartialEq +
 /// Whether the same root rows match both queries, whatever their LIMITs.
 pub(crate) fn have_equal_predicates(left: &CompiledQuery, right: &CompiledQuery) -> bool {
     let describe_source = |query: &CompiledQuery, source: usize| {
-        let own = &query.sources[source];
+        let own_source = &query.sources[source];
         (
-            (own.table.id, own.parent, own.kind),
-            [own.parent_link_columns.clone(), own.link_columns.clone()],
+            (own_source.table.id, own_source.parent, own_source.kind),
+            [own_source.parent_link_columns.clone(), own_source.link_columns.clone()],
             describe_conditions(query, source),
         )
     };
     left.sources.len() == right.sources.len()
         && (0..left.sources.len())
-            .all(|own| describe_source(left, own) == describe_source(right, own))
+            .all(|index| describe_source(left, index) == describe_source(right, index))
 }
 
 /// Whether source `index` of `query` is a join that removes no root. `has_value` tells whether a
@@ -127,11 +127,13 @@ impl CanonicalNames<'_> {
 
     /// The same if `source` had the link `kind`.
     fn format_path_as(&self, source: usize, kind: Option<LinkKind>) -> String {
-        let own = &self.0.sources[source];
-        let parent_path = if source > 0 { self.format_path(own.parent) } else { String::new() };
+        let own_source = &self.0.sources[source];
+        let parent_path =
+            if source > 0 { self.format_path(own_source.parent) } else { String::new() };
         // The ON of a left join decides whether its columns are NULL.
         let on = (kind == Some(LinkKind::LeftJoin)).then(|| describe_conditions(self.0, source));
-        let link = (own.table.id, kind, &own.parent_link_columns, &own.link_columns);
+        let link =
+            (own_source.table.id, kind, &own_source.parent_link_columns, &own_source.link_columns);
         format!("{parent_path}{link:?}{on:?}")
     }
 }
@@ -146,7 +148,7 @@ impl SqlNames for CanonicalNames<'_> {
     }
 
     fn get_exists_sql(&self, source: usize) -> String {
-        let residual = self.0.plan.sources[source].residual.iter().map(|own| own.to_sql(self));
+        let residual = self.0.plan.sources[source].residual.iter().map(|item| item.to_sql(self));
         let (path, filter) = (self.format_path(source), self.0.get_filter_fingerprints(source));
         format!("EXISTS ({path} {filter:?} {})", Vec::from_iter(residual).join(" AND "))
     }
@@ -171,7 +173,7 @@ pub(crate) fn is_source_implied(
             truths.get(index) == Some(&Truth::True) || is_implied(premise, conclusion, index)
         })
         && required.residual.iter().all(|expr| {
-            known.residual.iter().any(|own| is_residual_implied((query, own), (other, expr)))
+            known.residual.iter().any(|item| is_residual_implied((query, item), (other, expr)))
         })
 }
 
@@ -189,14 +191,14 @@ fn is_residual_implied(
             is_residual_implied((other, right), (query, left))
         }
         (Expr::Or(operands), _) => {
-            operands.iter().all(|own| is_residual_implied((query, own), (other, required)))
+            operands.iter().all(|operand| is_residual_implied((query, operand), (other, required)))
         }
         (_, Expr::Or(operands)) => {
-            operands.iter().any(|own| is_residual_implied((query, known), (other, own)))
+            operands.iter().any(|operand| is_residual_implied((query, known), (other, operand)))
         }
         _ => {
             let required_sql = required.to_sql(&CanonicalNames(other));
-            let is_required = |own: &Expr| own.to_sql(&CanonicalNames(query)) == required_sql;
+            let is_required = |expr: &Expr| expr.to_sql(&CanonicalNames(query)) == required_sql;
             is_required(known) || swap_operands(known).as_ref().is_some_and(is_required)
         }
     }
@@ -241,7 +243,8 @@ pub(crate) fn is_implied_for_row(
             let Some(column) = other_table.find_plan_column(table.columns[column]) else {
                 return false;
             };
-            let mut row = Vec::from_iter(other_table.columns.iter().map(|&own| get_value(own)));
+            let mut row =
+                Vec::from_iter(other_table.columns.iter().map(|&column| get_value(column)));
             values.into_iter().all(|value| {
                 row[column] = value;
                 let scope = RowScope { row: &row, parameters: &other.parameters };

@@ -61,10 +61,12 @@ impl Overlay {
     ) -> Option<InheritedRows> {
         let registered = self.queries.get(&id)?;
         let query =
-            Some(registered.query.clone()).filter(|own| own.get_hashed_root_table().is_none())?;
+            Some(registered.query.clone()).filter(|item| item.get_hashed_root_table().is_none())?;
         let mut rows = registered.display.as_ref()?.export_rows(&self.log, true);
         let shown_keys = derived.map(DerivedResult::list_shown_roots);
-        rows.retain_shown_roots(|key| shown_keys.as_ref().is_none_or(|own| own.contains(key)));
+        rows.retain_shown_roots(|key| {
+            shown_keys.as_ref().is_none_or(|shown_keys| shown_keys.contains(key))
+        });
         let condition = derived.and_then(DerivedResult::get_condition).unwrap_or(&query).clone();
         Some(InheritedRows { query, condition, rows, needs_implication: false })
     }

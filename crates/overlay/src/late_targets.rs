@@ -41,7 +41,7 @@ impl Overlay {
     /// While no open query was behind those mutations, that statement could not find their rows.
     pub(crate) fn list_decided_rows(&self, watermark: MutationId) -> Vec<RowId> {
         let decided_id = self.get_decided_id();
-        let mutations = self.log.iter_after(watermark).take_while(|own| own.id <= decided_id);
+        let mutations = self.log.iter_after(watermark).take_while(|item| item.id <= decided_id);
         let rows = mutations.flat_map(|mutation| {
             mutation
                 .iter_written_rows()
@@ -85,7 +85,7 @@ impl Overlay {
                 self.log
                     .get_mutation(id)
                     .into_iter()
-                    .flat_map(|own| iter_changed_inserts(own, rebased)),
+                    .flat_map(|item| iter_changed_inserts(item, rebased)),
             );
         }
         // An insert that a conflict now prevents, or no longer prevents, changes the targets of later statements.
@@ -100,7 +100,7 @@ impl Overlay {
                     self.log
                         .get_mutation(mutation.id)
                         .into_iter()
-                        .flat_map(|own| iter_changed_inserts(own, mutation)),
+                        .flat_map(|item| iter_changed_inserts(item, mutation)),
                 );
             }
             self.log.replace_mutations(revised);
@@ -119,8 +119,10 @@ impl Overlay {
         rows.sort_unstable();
         rows.dedup();
         let rebase = self.log.get_range(0).rebase;
-        let oldest_watermark =
-            memberships.iter().map(|own| own.progress.watermark).fold(decided_id, MutationId::min);
+        let oldest_watermark = memberships
+            .iter()
+            .map(|membership| membership.progress.watermark)
+            .fold(decided_id, MutationId::min);
         let create_target = |row: &RowId| {
             find_newest_copy(&self.log, &memberships, row.clone()).unwrap_or_else(|| {
                 // A membership that is behind an accepted insert has the row only from the log.
@@ -129,10 +131,10 @@ impl Overlay {
                         .log
                         .get_mutation(**id)
                         .into_iter()
-                        .flat_map(|own| own.writes.iter_row(row));
+                        .flat_map(|item| item.writes.iter_row(row));
                     **id <= decided_id
                         && !rebase.rolled_back_ids.contains(id)
-                        && writes.any(|own| own.action == Action::Insert)
+                        && writes.any(|write| write.action == Action::Insert)
                 };
                 let insert_id =
                     self.log.get_write_ids(row, oldest_watermark).iter().find(is_accepted_insert);
@@ -143,31 +145,37 @@ impl Overlay {
         let Some(first_id) = targets.iter().map(|(_, _, watermark)| *watermark).min() else {
             return revised;
         };
-        for stored in
-            self.log.iter_after(first_id).filter(|own| !rebase.rolled_back_ids.contains(&own.id))
+        for stored in self
+            .log
+            .iter_after(first_id)
+            .filter(|after| !rebase.rolled_back_ids.contains(&after.id))
         {
             let (current, mut images) =
                 (rebase.mutations.get(&stored.id).unwrap_or(stored), HashMap::default());
             let find_target = |targets: &[(RowId, Image, MutationId)], row: &RowId| {
-                let index = targets.binary_search_by(|(own, ..)| own.cmp(row));
-                index.ok().filter(|&own| targets[own].2 < stored.id)
+                let index = targets.binary_search_by(|(item, ..)| item.cmp(row));
+                index.ok().filter(|&index| targets[index].2 < stored.id)
             };
-            for (row, image, _) in
-                targets.iter().take_while(|_| stored.has_filter()).filter(|own| own.2 < stored.id)
+            for (row, image, _) in targets
+                .iter()
+                .take_while(|_| stored.has_filter())
+                .filter(|target| target.2 < stored.id)
             {
                 if changes_targets(current, row, image) {
                     images.insert(row.clone(), image.clone());
                 }
             }
             // The mutation has seen a row whose insert a conflict now prevents.
-            for (row, _) in
-                current.images.iter().filter(|(_, own)| own.presence == Presence::Present)
+            for (row, _) in current
+                .images
+                .iter()
+                .filter(|(_, candidate)| candidate.presence == Presence::Present)
             {
                 let image = find_target(&targets, row).map(|index| &targets[index].1);
                 images.extend(
                     image
-                        .filter(|own| own.presence == Presence::Absent)
-                        .map(|own| (row.clone(), own.clone())),
+                        .filter(|image| image.presence == Presence::Absent)
+                        .map(|image| (row.clone(), image.clone())),
                 );
             }
             let mutation =
@@ -180,9 +188,9 @@ impl Overlay {
                     *image = Image::new(Presence::Absent);
                 }
             }
-            revised.extend(mutation.map(|own| {
+            revised.extend(mutation.map(|mutation| {
                 if Arc::ptr_eq(current, stored) {
-                    own
+                    mutation
                 } else {
                     stored.with_late_images(images, decided_id)
                 }
@@ -197,8 +205,10 @@ fn iter_changed_inserts<'a>(
     left: &'a LoggedMutation,
     right: &'a LoggedMutation,
 ) -> impl Iterator<Item = RowId> + 'a {
-    let writes = left.writes.iter().chain(right.writes.iter()).filter(|own| own.is_skipped);
-    writes.map(|own| own.row.clone()).filter(|row| left.changes_row(row) != right.changes_row(row))
+    let writes = left.writes.iter().chain(right.writes.iter()).filter(|write| write.is_skipped);
+    writes
+        .map(|write| write.row.clone())
+        .filter(|row| left.changes_row(row) != right.changes_row(row))
 }
 
 /// Returns `row` with its values at the newest position that has it, and that position's watermark. The
@@ -210,15 +220,15 @@ fn find_newest_copy(
 ) -> Option<(RowId, Image, MutationId)> {
     let positions = memberships.chunk_by(|left, right| left.progress == right.progress);
     let mut copies = positions.filter_map(|position| {
-        let image = Image::merge_all(position.iter().filter_map(|own| own.get_image(&row).0))?;
+        let image = Image::merge_all(position.iter().filter_map(|item| item.get_image(&row).0))?;
         Some((image, position[0].progress.watermark))
     });
     let (mut image, watermark) = copies.next()?;
     for (older, older_watermark) in copies {
-        let mut decided = log.iter_after(older_watermark).take_while(|own| own.id <= watermark);
+        let mut decided = log.iter_after(older_watermark).take_while(|item| item.id <= watermark);
         let is_contradicted =
             |(column, datum): (usize, &Datum)| datum.contradicts_older(older.get_datum(column));
-        if decided.any(|own| own.has_filter() || own.writes.has_row(&row))
+        if decided.any(|item| item.has_filter() || item.writes.has_row(&row))
             || image.iter_known().any(is_contradicted)
         {
             break;
@@ -231,13 +241,13 @@ fn find_newest_copy(
 /// Whether `mutation` has other targets with `image` in place of the one that it has of `row`.
 fn changes_targets(mutation: &LoggedMutation, row: &RowId, image: &Image) -> bool {
     let is_match =
-        |own: &Image| own.presence == Presence::Present && mutation.is_filter_match(row, own);
-    match mutation.images.get(row).filter(|own| is_match(own)) {
+        |image: &Image| image.presence == Presence::Present && mutation.is_filter_match(row, image);
+    match mutation.images.get(row).filter(|image| is_match(image)) {
         Some(_) if !mutation.has_conflict_clause() => false,
         Some(_)
             if image.presence == Presence::Unknown
                 && mutation.late_rows.contains_key(row)
-                && mutation.writes.iter().any(|own| own.is_skipped) =>
+                && mutation.writes.iter().any(|write| write.is_skipped) =>
         {
             true
         }

@@ -77,7 +77,7 @@ fn is_repetition(row: &RowId, previous: &LoggedMutation, mutation: &LoggedMutati
     !mutation.writes.has_row(row)
         && previous.images.get(row) == mutation.images.get(row)
         // An update ignores the absence of its row, so the next such image counts.
-        && mutation.images.get(row).is_none_or(|own| own.presence != Presence::Absent)
+        && mutation.images.get(row).is_none_or(|image| image.presence != Presence::Absent)
 }
 
 impl History {
@@ -86,7 +86,8 @@ impl History {
             return;
         };
         let previous = self.steps[..index].last();
-        let is_repetition = previous.is_some_and(|own| is_repetition(row, &own.mutation, mutation));
+        let is_repetition =
+            previous.is_some_and(|previous| is_repetition(row, &previous.mutation, mutation));
         self.steps.get_mut(index).into_iter().for_each(|next| next.is_repetition = false);
         self.steps
             .insert(index, Step { id: mutation.id, mutation: mutation.clone(), is_repetition });
@@ -150,8 +151,9 @@ impl Log {
             .extend(mutation.get_unpredicted_tables().iter().map(|&table| (table, id)));
         let lookups = mutation.complete_lookups.iter();
         let data = mutation.images.values().flat_map(Image::iter_known);
-        let ordinals =
-            data.map(|(_, datum)| datum.ordinal).chain(lookups.clone().map(|own| own.ordinal));
+        let ordinals = data
+            .map(|(_, datum)| datum.ordinal)
+            .chain(lookups.clone().map(|lookup| lookup.ordinal));
         self.newest_image_ordinal = ordinals.fold(self.newest_image_ordinal, u64::max);
         self.complete_lookups
             .extend(lookups.map(|lookup| ((lookup.fingerprint, id), lookup.ordinal)));
@@ -195,7 +197,7 @@ impl Log {
         let get_mutation =
             |id: &MutationId| range.rebase.mutations.get(id).or(self.mutations.get(id));
         let mutations = self.get_write_ids(row, range.watermark).iter().filter_map(get_mutation);
-        let write = mutations.clone().find_map(|own| own.writes.iter_row(row).next())?;
+        let write = mutations.clone().find_map(|mutation| mutation.writes.iter_row(row).next())?;
         (write.action != Action::Insert && write.key_values.iter().any(is_unknown))
             .then(|| mutations.clone().any(|mutation| !mutation.late_rows.is_empty()))
     }
@@ -357,7 +359,7 @@ impl Log {
             .filter_map(|&id| self.get_mutation(id))
             .find(|mutation| {
                 let writes = mutation.writes.iter_row(row);
-                writes.flat_map(|write| &write.assignments).any(|own| own.0 == column)
+                writes.flat_map(|write| &write.assignments).any(|candidate| candidate.0 == column)
             })
     }
 

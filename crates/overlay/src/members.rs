@@ -55,11 +55,13 @@ impl ChangeCounts {
     fn count_change(&mut self, query: &CompiledQuery, changed_mask: u64) {
         for source in self.by_source.len()..query.sources.len() {
             // A computed field can reveal a column together with any other field.
-            let mask = match query.plan.fields.iter().all(|own| matches!(own.expr, Expr::Column(_)))
-            {
-                true => mask_source_fields(query, source, 0..query.sources[source].origins.len()),
-                false => u64::MAX,
-            };
+            let mask =
+                match query.plan.fields.iter().all(|field| matches!(field.expr, Expr::Column(_))) {
+                    true => {
+                        mask_source_fields(query, source, 0..query.sources[source].origins.len())
+                    }
+                    false => u64::MAX,
+                };
             self.by_source.push((0, mask));
         }
         self.total += 1;
@@ -69,7 +71,7 @@ impl ChangeCounts {
     }
 
     pub fn get_count(&self, source: usize) -> u64 {
-        self.by_source.get(source).map_or(0, |own| own.0)
+        self.by_source.get(source).map_or(0, |item| item.0)
     }
 }
 
@@ -111,17 +113,17 @@ fn mask_source_fields(
     source: usize,
     columns: impl Iterator<Item = usize>,
 ) -> u64 {
-    if query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery)) {
+    if query.sources.iter().any(|source| source.kind == Some(LinkKind::Subquery)) {
         return u64::MAX;
     }
     // A column that is not selected can have the value of another source's column that it is joined to.
-    let links = query.plan.sources.iter().enumerate().flat_map(|(index, own)| {
-        let pairs = own.link.iter().flat_map(move |link| {
+    let links = query.plan.sources.iter().enumerate().flat_map(|(index, element)| {
+        let pairs = element.link.iter().flat_map(move |link| {
             link.columns
                 .iter()
-                .flat_map(move |&(parent, own)| [(link.parent, parent), (index, own)])
+                .flat_map(move |&(parent, item)| [(link.parent, parent), (index, item)])
         });
-        pairs.chain(own.table.key.iter().map(move |&column| (index, column)))
+        pairs.chain(element.table.key.iter().map(move |&column| (index, column)))
     });
     let columns = columns.map(|column| (source, column)).chain(links);
     mask_fields(columns.filter_map(|(source, column)| {
@@ -142,7 +144,9 @@ pub(crate) fn get_root_key(query: &CompiledQuery, row: &Row) -> Key {
 
 /// Puts the newest position first.
 pub(crate) fn sort_memberships(memberships: &mut [&Members]) {
-    memberships.sort_by_key(|own| Reverse((own.progress.ordinal, own.progress.watermark)));
+    memberships.sort_by_key(|membership| {
+        Reverse((membership.progress.ordinal, membership.progress.watermark))
+    });
 }
 
 impl Members {
@@ -363,8 +367,10 @@ impl Members {
         let previous = slot.and_then(|slot| {
             self.order.remove(self.get_position(self.get_slot(slot)));
             self.update_indexes(slot, [Some(self.get_slot(slot)), None], u64::MAX);
-            let entry =
-                self.root_slots.get_mut()?.find_entry(xxh3_64(root_key), |own| *own == slot);
+            let entry = self
+                .root_slots
+                .get_mut()?
+                .find_entry(xxh3_64(root_key), |root_slot| *root_slot == slot);
             entry.into_iter().for_each(|entry| _ = entry.remove());
             self.free_slots.push(slot);
             self.slots[slot as usize].take()
@@ -394,7 +400,7 @@ impl Members {
         let mut indexes = self.indexes.borrow_mut();
         for Index { source, columns, postings, .. } in indexes
             .iter_mut()
-            .filter(|own| own.field_mask & changed_mask != 0 || changed_mask == u64::MAX)
+            .filter(|index| index.field_mask & changed_mask != 0 || changed_mask == u64::MAX)
         {
             let [old, new] = [0, 1].map(|side| {
                 let mut hashes = SmallVec::<[u32; 4]>::new();

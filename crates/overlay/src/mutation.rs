@@ -127,7 +127,7 @@ pub(crate) fn evaluate_or_unknown(expr: &Expr, scope: &impl Scope) -> Value {
 /// Whether `expr` only adds values to `column`, or subtracts them, that no column affects.
 fn is_increment(expr: &Expr, column: ColumnRef) -> bool {
     match expr {
-        Expr::Column(own) => *own == column,
+        Expr::Column(candidate) => *candidate == column,
         Expr::Cast { operand, .. } => is_increment(operand, column),
         Expr::Call { function: Function::Add | Function::Subtract, arguments, .. } => {
             matches!(&arguments[..], [left, right] if is_increment(left, column) && !right.has_column())
@@ -141,7 +141,7 @@ impl Write {
     pub fn find_increment_zero(&self, column: usize) -> Option<Value> {
         let BoundStatement { plan, tables, .. } = &*self.statement;
         let column = tables[0].find_plan_column(column)?;
-        let (_, expr) = plan.assignments.iter().find(|own| own.0 == column)?;
+        let (_, expr) = plan.assignments.iter().find(|assignment| assignment.0 == column)?;
         let value_type = &plan.rows[0].table.columns[column].value_type;
         (matches!(value_type, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_))
             && is_increment(expr, ColumnRef { source: 0, column }))
@@ -152,7 +152,9 @@ impl Write {
     fn find_certain_assignment(&self, column: usize) -> Option<usize> {
         let BoundStatement { plan, tables, .. } = &*self.statement;
         let is_certain = plan.filter.is_none() && plan.conflict.is_none();
-        plan.assignments.iter().position(|own| is_certain && tables[0].columns[own.0] == column)
+        plan.assignments
+            .iter()
+            .position(|assignment| is_certain && tables[0].columns[assignment.0] == column)
     }
 
     /// The row and the column number that an assignment reads, if the parameters identify the row.
@@ -161,7 +163,7 @@ impl Write {
         let scope = StatementScope { target: &[], rows: &[], parameters: &self.parameters };
         let key = plan.rows.get(source)?.key.iter().map(|expr| evaluate_or_unknown(expr, &scope));
         let key = if source == 0 { self.key_values.clone() } else { key.collect() };
-        let table = Some(&tables[source]).filter(|own| own.key.len() == key.len())?;
+        let table = Some(&tables[source]).filter(|candidate| candidate.key.len() == key.len())?;
         Some((RowId { table: table.id, key: encode_lookup_key(&key)? }, table.columns[column]))
     }
 
@@ -178,20 +180,20 @@ impl Write {
         let Some(index) = self.find_certain_assignment(column) else { return Vec::new() };
         let inputs = Reads::new([&self.statement.plan.assignments[index].1]).columns.into_iter();
         inputs
-            .filter(|own| own.source > 0)
-            .filter_map(|own| Some(self.find_input(own)?.0))
+            .filter(|input| input.source > 0)
+            .filter_map(|input| Some(self.find_input(input)?.0))
             .collect()
     }
 
     /// Whether the assignment with `index` is a column's default, or reads a column of the target that `has_default`.
     pub fn rests_on_default(&self, index: usize, has_default: impl Fn(usize) -> bool) -> bool {
         let BoundStatement { plan, tables, .. } = &*self.statement;
-        plan.default_assignments.contains(&index) || plan.assignments[index].1.contains(|own| {
-matches!(own, Expr::Column(ColumnRef { source: 0, column }) if has_default(tables[0].columns[*column])) })
+        plan.default_assignments.contains(&index) || plan.assignments[index].1.contains(|character| {
+matches!(character, Expr::Column(ColumnRef { source: 0, column }) if has_default(tables[0].columns[*column])) })
     }
 
     pub fn assigns_default(&self, column: usize) -> bool {
-        let index = self.assignments.iter().position(|own| own.0 == column);
+        let index = self.assignments.iter().position(|assignment| assignment.0 == column);
         index.is_some_and(|index| self.rests_on_default(index, |_| false))
     }
 
@@ -199,7 +201,7 @@ matches!(own, Expr::Column(ColumnRef { source: 0, column }) if has_default(table
     pub fn list_inputs(&self, column: usize) -> Vec<(RowId, usize)> {
         let Some(index) = self.find_certain_assignment(column) else { return Vec::new() };
         let inputs = Reads::new([&self.statement.plan.assignments[index].1]).columns.into_iter();
-        inputs.filter_map(|own| self.find_input(own)).collect()
+        inputs.filter_map(|input| self.find_input(input)).collect()
     }
 
     /// Evaluates the assignment to `column` on the values that `get_datum` returns for a row and a
@@ -211,8 +213,9 @@ matches!(own, Expr::Column(ColumnRef { source: 0, column }) if has_default(table
     ) -> Option<Datum> {
         let BoundStatement { plan, tables, .. } = &*self.statement;
         let index = self.find_certain_assignment(column)?;
-        let mut rows =
-            Vec::from_iter(tables.iter().map(|own| vec![UNKNOWN_DATUM.clone(); own.columns.len()]));
+        let mut rows = Vec::from_iter(
+            tables.iter().map(|table| vec![UNKNOWN_DATUM.clone(); table.columns.len()]),
+        );
         for input in Reads::new([&plan.assignments[index].1]).columns {
             let (row, column) = self.find_input(input)?;
             rows[input.source][input.column] = get_datum(row, column);
@@ -326,11 +329,11 @@ impl LoggedMutation {
     }
 
     pub fn has_conflict_clause(&self) -> bool {
-        self.plan.plan.statements.iter().any(|own| own.conflict.is_some())
+        self.plan.plan.statements.iter().any(|statement| statement.conflict.is_some())
     }
 
     pub fn changes_row(&self, row: &RowId) -> bool {
-        self.writes.iter_row(row).any(|own| !own.is_skipped)
+        self.writes.iter_row(row).any(|item| !item.is_skipped)
     }
 
     pub fn has_filter(&self) -> bool {
@@ -343,9 +346,11 @@ impl LoggedMutation {
         &self,
         table: TableId,
     ) -> impl Iterator<Item = Option<(usize, Vec<Value>)>> {
-        let statements =
-            self.plan.iter_filtered_statements().filter(move |own| own.tables[0].id == table);
-        statements.map(|own| own.find_lookup(&self.parameters))
+        let statements = self
+            .plan
+            .iter_filtered_statements()
+            .filter(move |statement| statement.tables[0].id == table);
+        statements.map(|statement| statement.find_lookup(&self.parameters))
     }
 
     /// Whether a statement finds this row of `table` by its condition.

@@ -79,8 +79,11 @@ impl Overlay {
         let query = Arc::new(CompiledQuery { decode_shared_row: self.decode_shared_row, ..query });
         let retained = self.queries.get(&id).map(|old| old.convert_shown_rows(&self.log, &query));
         self.remove_query(id);
-        let result =
-            query.plan.reexecution.as_ref().map(|own| ReexecutedResult::new(own, &mut self.tables));
+        let result = query
+            .plan
+            .reexecution
+            .as_ref()
+            .map(|reexecution| ReexecutedResult::new(reexecution, &mut self.tables));
         self.reexecuted_results.extend(result.map(|result| (id, result)));
         self.queries.insert(id, RegisteredQuery::new(query, retained.unwrap_or_default()));
         Ok(())
@@ -223,7 +226,7 @@ impl Overlay {
         match self.queries.get(&id) {
             Some(RegisteredQuery { members: Some(members), display: Some(display), .. }) => {
                 let mut peers = self.list_memberships();
-                peers.retain(|own| own.progress == members.progress);
+                peers.retain(|peer| peer.progress == members.progress);
                 display.list_undecided_rows(members, &peers, &self.log)
             }
             _ => Default::default(),
@@ -239,9 +242,11 @@ impl Overlay {
         else {
             return BTreeMap::new();
         };
-        let others =
-            part_ids.iter().filter(|own| **own != id).filter_map(|own| self.queries.get(own));
-        let others = others.map(|own| own.query.unhashed.as_ref().unwrap_or(&own.query));
+        let others = part_ids
+            .iter()
+            .filter(|part_id| **part_id != id)
+            .filter_map(|part_id| self.queries.get(part_id));
+        let others = others.map(|other| other.query.unhashed.as_ref().unwrap_or(&other.query));
         let rows = QueryRows::new(members, &self.log, &[]);
         let keys = display.list_unlinked_rows(|row| {
             others.clone().any(|other| {
@@ -287,7 +292,7 @@ impl Overlay {
                 let bound = Arc::new(BoundMutation::new(plan.clone(), &mut self.tables));
                 // The plans of transactions have no bound, so only those of the log stay.
                 (self.mutation_plans)
-                    .retain(|_, own| !own.plan.is_transaction() || Arc::strong_count(own) > 1);
+                    .retain(|_, plan| !plan.plan.is_transaction() || Arc::strong_count(plan) > 1);
                 self.mutation_plans.insert(plan.id, bound.clone());
                 bound
             }

@@ -34,8 +34,10 @@ impl Overlay {
     /// The entry keys of the rows of `table` that have left a written join or subquery since its last
     /// result. A large set may show that they are now linked to a written row.
     pub fn list_deleted_keys(&self, table: &QualifiedName) -> Vec<Vec<u8>> {
-        let open =
-            self.queries.values().filter_map(|own| own.members.as_ref().zip(own.display.as_ref()));
+        let open = self
+            .queries
+            .values()
+            .filter_map(|query| query.members.as_ref().zip(query.display.as_ref()));
         let open = open.filter(|(Members { query, progress, .. }, _)| {
             query.sources.len() > 1
                 && query.plan.sources[0].table.name == *table

@@ -57,8 +57,12 @@ impl<'a> QueryRows<'a> {
         }
         let (image, confirmed_sources) = self.members.get_image(row);
         let images =
-            image.into_iter().chain(self.peers.iter().filter_map(|own| own.get_image(row).0));
-        let shown = self.shown_row.iter().filter(|own| own.0 == *row).map(|own| own.1.clone());
+            image.into_iter().chain(self.peers.iter().filter_map(|peer| peer.get_image(row).0));
+        let shown = self
+            .shown_row
+            .iter()
+            .filter(|candidate| candidate.0 == *row)
+            .map(|item| item.1.clone());
         let images = images.chain(shown);
         let mut state = self.log.replay_row(row, Image::merge_all(images), &self.range);
         state.confirmed_sources = confirmed_sources;

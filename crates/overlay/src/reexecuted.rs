@@ -74,11 +74,9 @@ impl ReexecutedResult {
             return confirmed;
         }
         let inputs = (watermark, log.get_last_id(), evidence_version);
-        if let Some(patch) = self
-            .last_patch
-            .as_ref()
-            .filter(|own| Arc::ptr_eq(&own.confirmed, &confirmed) && own.inputs == inputs)
-        {
+        if let Some(patch) = self.last_patch.as_ref().filter(|last_patch| {
+            Arc::ptr_eq(&last_patch.confirmed, &confirmed) && last_patch.inputs == inputs
+        }) {
             return patch.result.clone();
         }
         let origins = plan

@@ -66,7 +66,7 @@ fn is_refillable(query: &CompiledQuery) -> bool {
 
 /// Whether the root rows of `source` include every match of `query`, up to the end of its window.
 fn has_every_match(source: &Members, query: &CompiledQuery) -> bool {
-    let has_subquery = query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery));
+    let has_subquery = query.sources.iter().any(|source| source.kind == Some(LinkKind::Subquery));
     source.query.sources[0].table.id == query.sources[0].table.id
         && (source.is_exhaustive || have_equal_orders(query, &source.query))
         && match has_subquery {

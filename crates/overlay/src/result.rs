@@ -164,7 +164,7 @@ impl Row {
     /// copy of a join partner. Unlike a predicted time, those decide which rows match, and their order.
     pub fn iter_provisional_columns(&self) -> impl Iterator<Item = usize> {
         (0..usize::from(self.column_count))
-            .filter(|own| self.is_predicted(*own) || self.get_assumed_fields().contains(own))
+            .filter(|index| self.is_predicted(*index) || self.get_assumed_fields().contains(index))
     }
 
     pub(crate) fn is_predicted(&self, field: usize) -> bool {
@@ -188,7 +188,9 @@ impl Row {
 
     /// The same as [`Self::get_fields`], for a pass over many rows, which stay encoded.
     pub(crate) fn read_fields(&self) -> Cow<'_, [Value]> {
-        self.fields.get().map_or_else(|| self.decode_entry().into(), |own| own.values[..].into())
+        self.fields
+            .get()
+            .map_or_else(|| self.decode_entry().into(), |field| field.values[..].into())
     }
 
     fn decode_entry(&self) -> Vec<Value> {
@@ -210,7 +212,8 @@ impl Row {
         }
         let fields = self.read_fields();
         let is_predicted = |suffix: &&[u8]| {
-            is_temporary_key(suffix) && !plan.key_fields.iter().any(|&own| is_unknown(&fields[own]))
+            is_temporary_key(suffix)
+                && !plan.key_fields.iter().any(|&key_field| is_unknown(&fields[key_field]))
         };
         let suffix = self.find_key_suffix(plan).filter(is_predicted);
         suffix.map_or_else(|| encode_root_key(plan, &fields), Key::from_slice)

@@ -32,7 +32,7 @@ impl Overlay {
         self.log.visible_id = Some(shown_id);
         read_result(self);
         if let Some((members, display)) =
-            self.queries.get_mut(&id).and_then(|own| own.get_open_parts())
+            self.queries.get_mut(&id).and_then(|query| query.get_open_parts())
         {
             let changed_rows = display.prepare_write(members, &self.log, &next);
             self.log.visible_id = Some(next.id);
@@ -77,7 +77,9 @@ impl DerivedResult {
         let log = &overlay.log;
         log.iter_after(shown.retained_id.max(members.progress.watermark))
             .flat_map(|mutation| &mutation.writes)
-            .find(|own| own.action != Action::Insert && members.query.reads_table(own.row.table))?;
+            .find(|candidate| {
+                candidate.action != Action::Insert && members.query.reads_table(candidate.row.table)
+            })?;
         let earlier = Display::new(members, log, display.export_rows(log, false));
         let current = std::mem::replace(display, earlier);
         let mut rows = None;

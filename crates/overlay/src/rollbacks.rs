@@ -38,7 +38,9 @@ fn sum_increments(
     let mut increment = None;
     for mutation in ids.iter().filter_map(|&id| log.get_mutation(id)) {
         let writes = mutation.writes.iter_row(row);
-        for write in writes.filter(|own| own.assignments.iter().any(|own| own.0 == column)) {
+        for write in
+            writes.filter(|write| write.assignments.iter().any(|assignment| assignment.0 == column))
+        {
             let zero = write.find_increment_zero(column)?;
             if rejected_ids.contains(&mutation.id) {
                 let [sum, _] = increment.get_or_insert([zero.clone(), zero]);
@@ -55,8 +57,8 @@ fn is_overwritten(log: &Log, row: &RowId, column: usize, id: MutationId) -> bool
     let ids = log.get_write_ids(row, id).iter().filter(|id| !rebase.rolled_back_ids.contains(id));
     let writes =
         ids.filter_map(|&id| log.get_mutation(id)).flat_map(|later| later.writes.iter_row(row));
-    let mut assignments = writes.flat_map(|own| &own.assignments);
-    assignments.any(|(own, value)| *own == column && value.is_some())
+    let mut assignments = writes.flat_map(|write| &write.assignments);
+    assignments.any(|(candidate, value)| *candidate == column && value.is_some())
 }
 
 /// Whether `write` of mutation `id` deletes a row that was already absent on the device.
@@ -104,12 +106,15 @@ impl Rollbacks {
         let Some(&first_id) = rejected_ids.iter().min() else { return };
         let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));
         self.mutations.extend(rejected.clone().cloned());
-        let decided_id = rejected.clone().map(|own| own.decided_id).min().unwrap_or(first_id);
+        let decided_id =
+            rejected.clone().map(|rejected| rejected.decided_id).min().unwrap_or(first_id);
         let earlier_ids =
             log.list_rejections_after(decided_id).into_iter().filter(|&id| id < first_id);
         self.earlier_mutations.extend(earlier_ids.filter_map(|id| log.get_mutation(id).cloned()));
         let mut last_ids = HashMap::<_, MutationId>::default();
-        for (id, write) in rejected.flat_map(|own| own.writes.iter().map(|write| (own.id, write))) {
+        for (id, write) in
+            rejected.flat_map(|item| item.writes.iter().map(|write| (item.id, write)))
+        {
             if write.action != Action::Update && !is_repeated_deletion(log, write, id) {
                 self.rows.entry(write.row.clone()).or_default().insert(None);
             }
@@ -135,16 +140,17 @@ impl Rollbacks {
             let writes = ids
                 .iter()
                 .filter_map(|&id| log.get_mutation(id))
-                .flat_map(|own| own.writes.iter_row(row));
+                .flat_map(|item| item.writes.iter_row(row));
             let image = self.former_images.entry(row.clone()).or_default();
             writes.for_each(|write| write.apply_to_image(image));
         }
         // A mutation that reads none of these rows differs only through earlier rejections.
         let rejected = rejected_ids.iter().filter_map(|&id| log.get_mutation(id));
         let mut affected_rows: HashSet<&RowId> =
-            rejected.flat_map(|own| own.iter_written_rows()).collect();
-        let mut mutations = Vec::from_iter(rebase.mutations.iter().filter(|own| *own.0 > first_id));
-        mutations.sort_unstable_by_key(|own| own.0);
+            rejected.flat_map(|item| item.iter_written_rows()).collect();
+        let mut mutations =
+            Vec::from_iter(rebase.mutations.iter().filter(|mutation| *mutation.0 > first_id));
+        mutations.sort_unstable_by_key(|mutation| mutation.0);
         for (&id, rebased) in mutations {
             let Some(stored) = log.get_mutation(id) else { continue };
             if !stored.iter_rows().any(|row| affected_rows.contains(row)) {
@@ -157,8 +163,8 @@ impl Rollbacks {
                 .into_iter()
                 .flat_map(|row| rebased.writes.iter_row(row).zip(stored.writes.iter_row(row)));
             for (write, stored_write) in pairs {
-                let [new, old] = [(rebased, write), (stored, stored_write)].map(|(own, write)| {
-                    let mut image = own.images.get(&write.row).cloned().unwrap_or_default();
+                let [new, old] = [(rebased, write), (stored, stored_write)].map(|(item, write)| {
+                    let mut image = item.images.get(&write.row).cloned().unwrap_or_default();
                     write.apply_to_image(&mut image);
                     image
                 });
@@ -200,7 +206,7 @@ impl Rollbacks {
     pub fn find_former_datum(&self, row: &RowId, column: usize) -> Option<&Datum> {
         let image = self.former_images.get(row);
         self.has_column(row, column)
-            .then(|| image.map_or(&UNKNOWN_DATUM, |own| own.get_datum(column)))
+            .then(|| image.map_or(&UNKNOWN_DATUM, |image| image.get_datum(column)))
     }
 
     pub fn find_increment(&self, row: &RowId, column: usize) -> Option<&[Value; 2]> {
@@ -210,7 +216,10 @@ impl Rollbacks {
     /// Whether `row` existed only through a rolled-back insert.
     pub fn has_insertion(&self, row: &RowId) -> bool {
         self.has_replacement(row)
-            && self.former_images.get(row).is_some_and(|own| own.presence == Presence::Present)
+            && self
+                .former_images
+                .get(row)
+                .is_some_and(|former_image| former_image.presence == Presence::Present)
     }
 
     /// Whether the rollbacks change something in `row` that decides which rows match `query`.

@@ -81,8 +81,13 @@ impl RowState {
 
     pub fn apply_mutation(&mut self, row: &RowId, mutation: &LoggedMutation) {
         // An absence has no position, and another writer may have inserted the updated row since.
-        let is_updated =
-            || mutation.writes.iter_row(row).next().is_some_and(|own| own.action == Action::Update);
+        let is_updated = || {
+            mutation
+                .writes
+                .iter_row(row)
+                .next()
+                .is_some_and(|candidate| candidate.action == Action::Update)
+        };
         let is_usable = |image: &&Image| image.presence != Presence::Absent || !is_updated();
         if let Some(image) = mutation.images.get(row).filter(is_usable) {
             self.borrow_unknown_values(image);
@@ -131,10 +136,14 @@ impl RowState {
         };
         let data = image
             .iter_known()
-            .filter(|own| !image.restored_columns.contains(&own.0) && is_replaced(*own));
-        let ordinal = data.map(|(_, datum)| datum.ordinal).filter(|&own| own != ANY_ORDINAL).max();
-        for cell in self.cells.iter_mut().filter(|own| own.is_restored && own.written.is_some()) {
-            if let Some(ordinal) = ordinal.filter(|&own| cell.before.ordinal < own) {
+            .filter(|known| !image.restored_columns.contains(&known.0) && is_replaced(*known));
+        let ordinal = data
+            .map(|(_, datum)| datum.ordinal)
+            .filter(|&candidate| candidate != ANY_ORDINAL)
+            .max();
+        for cell in self.cells.iter_mut().filter(|cell| cell.is_restored && cell.written.is_some())
+        {
+            if let Some(ordinal) = ordinal.filter(|&ordinal| cell.before.ordinal < ordinal) {
                 (cell.before, cell.forgotten_ordinal) = (UNKNOWN_DATUM.clone(), ordinal);
             }
         }
@@ -144,9 +153,9 @@ impl RowState {
     /// from before and after that must not be combined. Returns the last ordinal before the change.
     fn forget_contradicted_values(&mut self, image: &Image) -> Option<u64> {
         let ordinals = image.iter_known().filter_map(|(column, datum)| {
-            let own = &self.cells.get(column).filter(|cell| cell.written.is_none())?.before;
-            (datum.contradicts_older(own) || own.contradicts_older(datum))
-                .then(|| own.ordinal.min(datum.ordinal))
+            let before = &self.cells.get(column).filter(|cell| cell.written.is_none())?.before;
+            (datum.contradicts_older(before) || before.contradicts_older(datum))
+                .then(|| before.ordinal.min(datum.ordinal))
         });
         let ordinal = ordinals.max()?;
         for cell in self.cells.iter_mut().filter(|cell| cell.written.is_none()) {
@@ -186,7 +195,8 @@ impl RowState {
         self.is_written = true;
         if self.presence_after != Presence::Absent {
             let data = write.evaluate_assignments(|column| self.get_datum(column, Phase::After));
-            let has_default = |index| write.rests_on_default(index, |own| self.has_default(own));
+            let has_default =
+                |index| write.rests_on_default(index, |write| self.has_default(write));
             let defaults = Vec::from_iter((0..data.len()).map(has_default));
             for ((column, datum), has_default) in data.into_iter().zip(defaults) {
                 let cell = self.get_cell_mut(column);

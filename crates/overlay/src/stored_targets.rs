@@ -54,7 +54,7 @@ impl LocalRows<'_> {
             let may_match = |entry: &[u8]| {
                 lookup.as_ref().is_none_or(|(field, keys)| {
                     let value =
-                        split_row(entry).nth(*field).and_then(|own| decode_row(own.ok()?).ok());
+                        split_row(entry).nth(*field).and_then(|item| decode_row(item.ok()?).ok());
                     value.is_none_or(|value| keys.contains(&encode_key(&value)))
                 })
             };
@@ -64,7 +64,8 @@ impl LocalRows<'_> {
                     Some(Ok(row)) => {
                         let image = EntryPath::new(&query, row.get_fields()).get_image(0, 0);
                         let key = image.get_values(&table.key);
-                        let truth = statement.test_filter(parameters, |own| image.get_datum(own));
+                        let truth = statement
+                            .test_filter(parameters, |statement| image.get_datum(statement));
                         let id = RowId { table: table.id, key: encode_key(&key) };
                         let is_written =
                             !self.log.get_write_ids(&id, stored.progress.watermark).is_empty();
@@ -73,7 +74,7 @@ impl LocalRows<'_> {
                             size += entry.len() + IMAGE_OVERHEAD_SIZE;
                         }
                     }
-                    Some(Err(own)) => error = Some(own),
+                    Some(Err(item)) => error = Some(item),
                     None => {}
                 }
                 if size > remaining_size {

@@ -27,7 +27,7 @@ pub(crate) fn encode_key<'a>(values: impl IntoIterator<Item = &'a Value>) -> Key
 /// Whether `key` stands for the row of an insert whose parameters do not give its primary key.
 pub(crate) fn is_temporary_key(key: &[u8]) -> bool {
     static UNKNOWN_KEY: LazyLock<Key> = LazyLock::new(|| encode_key([&Value::Unknown]));
-    muster_plan::split_row(key).any(|value| value.is_ok_and(|own| *own == **UNKNOWN_KEY))
+    muster_plan::split_row(key).any(|value| value.is_ok_and(|value| *value == **UNKNOWN_KEY))
 }
 
 /// Returns the key of `values`, unless one is NULL or `Unknown` and so equals nothing.
@@ -139,7 +139,7 @@ impl Datum {
     /// Whether `older` is from an earlier position and has another value.
     pub fn contradicts_older(&self, older: &Datum) -> bool {
         older.ordinal < self.ordinal
-            && [self, older].iter().all(|own| !own.is_predicted && !is_unknown(&own.value))
+            && [self, older].iter().all(|item| !item.is_predicted && !is_unknown(&item.value))
             && self.value != older.value
     }
 }

@@ -54,11 +54,12 @@ impl TargetSearch {
         let candidates = self.mutations.iter().filter_map(|(column, by_value)| {
             by_value.get(&image.get_lookup_key(column.as_slice())?)
         });
-        let matches =
-            candidates.filter_map(|own| own.iter().find(|own| own.is_filter_match(&id, &image)));
+        let matches = candidates.filter_map(|candidate| {
+            candidate.iter().find(|item| item.is_filter_match(&id, &image))
+        });
         let first_id =
-            if overlay.log.has_row(&id) { Some(0) } else { matches.map(|own| own.id).min() };
-        Ok(first_id.map(|own| (own, row.get_key().to_vec())))
+            if overlay.log.has_row(&id) { Some(0) } else { matches.map(|item| item.id).min() };
+        Ok(first_id.map(|first_id| (first_id, row.get_key().to_vec())))
     }
 }
 
@@ -86,8 +87,8 @@ impl Overlay {
         }
         let mut search = TargetSearch { query: query.clone(), mutations: HashMap::default() };
         let (stored, rebase) = (identify_search(query, *progress), self.log.get_range(0).rebase);
-        let mutations = self.log.iter_after(after_id).filter(|own| {
-            !own.complete_lookups.contains(&stored) && !rebase.rolled_back_ids.contains(&own.id)
+        let mutations = self.log.iter_after(after_id).filter(|after| {
+            !after.complete_lookups.contains(&stored) && !rebase.rolled_back_ids.contains(&after.id)
         });
         for mutation in mutations {
             for lookup in mutation.iter_lookups(table) {

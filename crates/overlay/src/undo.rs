@@ -9,7 +9,8 @@ impl Overlay {
     /// Puts `empty`, which has no statement, in the place of the mutation with its id. No later mutation may have
     /// a statement. Each result is then decided again, as it is when its query opens.
     pub fn undo_mutation(&mut self, empty: Mutation) {
-        let Some(decided_id) = self.log.get_mutation(empty.id).map(|own| own.decided_id) else {
+        let Some(decided_id) = self.log.get_mutation(empty.id).map(|mutation| mutation.decided_id)
+        else {
             return;
         };
         self.queries.values_mut().for_each(|registered| registered.close_display(&self.log));

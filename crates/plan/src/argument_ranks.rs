@@ -51,7 +51,9 @@ impl ArgumentRanks {
 
     /// Takes the missing ranks that this entry of the parent has.
     pub fn add_entry(&mut self, entry: &[Value]) {
-        for (collation, text, sort_key) in self.arguments.iter_mut().filter(|own| own.2.is_none()) {
+        for (collation, text, sort_key) in
+            self.arguments.iter_mut().filter(|argument| argument.2.is_none())
+        {
             let has_text = |value: &RankedValue| {
                 let own = value.expr.evaluate(&RowScope { row: entry, parameters: &[] });
                 value.collation == *collation && matches!(own, Ok(Value::Text(own)) if own == *text)
@@ -86,8 +88,8 @@ impl<S: Scope> RankedScope<'_, S> {
             other => return Ok(other),
         };
         let mut arguments = self.arguments.arguments.iter();
-        let known = arguments.find(|own| own.0 == *collation && own.1 == text);
-        let mut sort_key = known.and_then(|own| own.2.clone()).unwrap_or_default();
+        let known = arguments.find(|argument| argument.0 == *collation && argument.1 == text);
+        let mut sort_key = known.and_then(|known| known.2.clone()).unwrap_or_default();
         if sort_key.is_empty() && !text.is_empty() {
             self.row_ranks.write_sort_key(collation, &text, &mut sort_key);
         }

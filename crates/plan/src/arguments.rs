@@ -56,7 +56,8 @@ fn list_members(claims: &JsonObject) -> JsonObject {
 /// Whether [`list_members`] can have added the claim `name`.
 fn is_member(claims: &JsonObject, name: &str) -> bool {
     name.match_indices('.').any(|(index, _)| {
-        claims.get(&name[..index]).and_then(|own| own.get(&name[index + 1..])) == claims.get(name)
+        claims.get(&name[..index]).and_then(|claim| claim.get(&name[index + 1..]))
+            == claims.get(name)
     })
 }
 
@@ -98,13 +99,17 @@ impl MutationPlan {
         for statement in self.statements.iter().filter(|_| *value_type == Type::Float4 && !is_claim)
         {
             let uses = statement.create_outline(&self.parameters).parameter_uses.into_iter();
-            let names = uses.filter(|own| own.parameter == index).filter_map(|own| own.column);
+            let names = uses
+                .filter(|candidate| candidate.parameter == index)
+                .filter_map(|item| item.column);
             for (name, _) in names.filter(|(_, relations)| *relations == [0]) {
-                let columns = statement.get_table().into_iter().flat_map(|own| &own.columns);
-                types.extend(columns.filter(|own| own.name == name).map(|own| &own.value_type));
+                let columns = statement.get_table().into_iter().flat_map(|item| &item.columns);
+                types.extend(
+                    columns.filter(|column| column.name == name).map(|column| &column.value_type),
+                );
             }
         }
-        types.retain(|own| is_rounding_type(value_type, own));
+        types.retain(|item| is_rounding_type(value_type, item));
         types
     }
 
@@ -121,9 +126,9 @@ impl MutationPlan {
             let Type::Numeric(modifier) = column_type else { return false };
             let text = real.to_string();
             let scale = text.split_once('.').map_or(2, |(_, fraction)| fraction.len() as i32 + 1);
-            let step = 10_f64.powi(-modifier.map_or(scale, |(_, own)| scale.min(own.into())));
+            let step = 10_f64.powi(-modifier.map_or(scale, |(_, item)| scale.min(item.into())));
             let decimal: f64 = text.parse().expect("the text of a float is one");
-            [decimal - step, decimal + step].iter().any(|own| *own as f32 == real)
+            [decimal - step, decimal + step].iter().any(|item| *item as f32 == real)
         })
     }
 
@@ -142,15 +147,15 @@ impl MutationPlan {
             return Err(ArgumentError::Invalid { name, source });
         }
         for (index, value) in
-            values.iter_mut().enumerate().filter(|(own, _)| self.is_widened_parameter(*own))
+            values.iter_mut().enumerate().filter(|(item, _)| self.is_widened_parameter(*item))
         {
             // A node of release 5416902 accepts only a `real`, so the value stays one if that determines it.
             let rounded = value
                 .to_postgres_text(&Type::Float4)
-                .and_then(|own| Value::parse(&Type::Float8, &own).ok());
+                .and_then(|item| Value::parse(&Type::Float8, &item).ok());
             if let Ok(exact) =
                 Value::from_json(&Type::Float8, &arguments[&*self.parameters[index].name])
-                && (rounded.is_some_and(|own| own != exact)
+                && (rounded.is_some_and(|rounded| rounded != exact)
                     || self.is_ambiguous_argument(index, value))
             {
                 // A `real` has a shorter text, so its successor stands for it with all digits.
@@ -175,7 +180,8 @@ pub fn bind_parameters(
         return Err(ArgumentError::WrongCount { expected, actual: arguments.len() });
     }
     let mut values = arguments;
-    for (index, parameter) in parameters.iter().filter(|own| own.device_value.is_none()).enumerate()
+    for (index, parameter) in
+        parameters.iter().filter(|parameter| parameter.device_value.is_none()).enumerate()
     {
         let Parameter { name, value_type, is_claim, has_literal_dots, .. } = parameter;
         if *is_claim {

@@ -201,7 +201,7 @@ impl MutationPlan {
         let has_call = self.statements.iter().any(|statement| statement.action == Action::Call);
         let mut hashes = std::collections::BTreeMap::<_, bool>::new();
         let arguments = self.parameters.iter().zip(values).enumerate();
-        for (index, (parameter, value)) in arguments.filter(|(_, (own, _))| !own.is_claim) {
+        for (index, (parameter, value)) in arguments.filter(|(_, (item, _))| !item.is_claim) {
             let is_stored = stored_indexes.contains(&index);
             if is_stored && *value != Value::Null && AttachmentHash::from_value(value).is_none() {
                 return Err(AttachmentArgumentError::InvalidHash(parameter.name.clone()));
@@ -249,8 +249,8 @@ fn visit_hashes(value: &Value, visit: &mut impl FnMut(AttachmentHash)) {
         // A hash has no quote, so one that is a whole string is a piece between two quotes.
         Value::Json(json) => {
             let pieces = json.split('"').filter(|piece| piece.len() >= AttachmentHash::TEXT_LENGTH);
-            let texts =
-                pieces.filter_map(|own| serde_json::from_str::<String>(&format!("\"{own}\"")).ok());
+            let texts = pieces
+                .filter_map(|piece| serde_json::from_str::<String>(&format!("\"{piece}\"")).ok());
             texts.filter_map(|text| text.parse().ok()).for_each(visit)
         }
         _ => AttachmentHash::from_value(value).into_iter().for_each(visit),

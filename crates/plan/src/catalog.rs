@@ -112,14 +112,20 @@ impl Catalog {
     /// The composed query `name`, and those that are derived from it.
     pub fn iter_composed_queries(&self, name: &str) -> impl Iterator<Item = &Arc<ComposedQuery>> {
         let queries = self.composed_queries.iter();
-        queries.filter(move |own| &*own.name == name || own.find_parent_name() == Some(name))
+        queries.filter(move |query| &*query.name == name || query.find_parent_name() == Some(name))
     }
 
     pub fn list_output_columns(&self, name: &str) -> Option<Vec<(Name, Type)>> {
         let Some(query) = self.find_composed_query(name) else {
             return Some(self.find_query(name)?.get_output_columns());
         };
-        Some(query.columns.iter().map(|own| (own.name.clone(), own.value_type.clone())).collect())
+        Some(
+            query
+                .columns
+                .iter()
+                .map(|column| (column.name.clone(), column.value_type.clone()))
+                .collect(),
+        )
     }
 
     pub fn has_query(&self, name: &str) -> bool {
@@ -128,10 +134,10 @@ impl Catalog {
 
     /// The plan of the query `name`, or those of its parts.
     pub fn iter_parts(&self, name: &str) -> impl Iterator<Item = &Arc<QueryPlan>> {
-        let parent_name = self.find_composed_query(name).and_then(|own| own.find_parent_name());
+        let parent_name = self.find_composed_query(name).and_then(|query| query.find_parent_name());
         self.queries
             .iter()
-            .filter(move |own| own.get_definition_name() == parent_name.unwrap_or(name))
+            .filter(move |query| query.get_definition_name() == parent_name.unwrap_or(name))
     }
 
     pub fn iter_secured_tables(
@@ -139,7 +145,9 @@ impl Catalog {
         query: &str,
         table: &QualifiedName,
     ) -> impl Iterator<Item = &SecuredTable> {
-        self.secured_tables.iter().filter(move |own| &*own.query == query && own.table == *table)
+        self.secured_tables.iter().filter(move |secured_table| {
+            &*secured_table.query == query && secured_table.table == *table
+        })
     }
 
     pub fn find_mutation(&self, name: &str) -> Option<&Arc<MutationPlan>> {

@@ -165,7 +165,7 @@ pub fn encode_sort_key_with(
 /// Appends bytes in PostgreSQL's order of `jsonb` under the collation `"C"`, which differs only for
 /// a whole document that is an empty array.
 pub fn encode_jsonb_sort_key(document: &str, output: &mut Vec<u8>) {
-    Jsonb::parse(document).iter().for_each(|own| write_jsonb(own, output));
+    Jsonb::parse(document).iter().for_each(|item| write_jsonb(item, output));
 }
 
 fn write_jsonb(document: &Jsonb, output: &mut Vec<u8>) {
@@ -180,7 +180,7 @@ fn write_jsonb(document: &Jsonb, output: &mut Vec<u8>) {
         Jsonb::Array(elements) => {
             output.push(4);
             output.extend((elements.len() as u32).to_be_bytes());
-            elements.iter().for_each(|own| write_jsonb(own, output));
+            elements.iter().for_each(|element| write_jsonb(element, output));
         }
         Jsonb::Object(members) => {
             output.push(5);

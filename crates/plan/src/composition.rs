@@ -171,8 +171,8 @@ impl ComposedQuery {
         let (block, part) = (&self.block, &self.parts[0]);
         let create_column = |column| Expr::Column(ColumnRef { source: 0, column });
         let has_key = |(item, key): (&OrderExpr, &SortKey)| {
-            let rank = part.ranked_columns.iter().position(|&own| own == key.index);
-            rank.is_some_and(|own| item.expr == create_column(part.columns.len() + own))
+            let rank = part.ranked_columns.iter().position(|&column| column == key.index);
+            rank.is_some_and(|rank| item.expr == create_column(part.columns.len() + rank))
                 && (item.key.is_descending, item.key.nulls_first)
                     == (key.is_descending, key.nulls_first)
         };
@@ -257,7 +257,7 @@ impl Block {
     ) -> Result<std::ops::Range<usize>, EvaluationError> {
         let evaluate = |expr: &Option<Expr>, default: usize| match expr
             .as_ref()
-            .map(|own| own.evaluate(&RowScope { row: &[], parameters }))
+            .map(|expr| expr.evaluate(&RowScope { row: &[], parameters }))
             .transpose()?
         {
             Some(Value::Int(..0)) => {
@@ -274,8 +274,9 @@ impl Block {
 impl Part {
     /// The smallest of its queries that has `row_count` rows.
     pub fn select_query(&self, row_count: usize) -> &Name {
-        let is_too_small =
-            |(_, limit): &(Name, Option<u32>)| limit.is_some_and(|own| (own as usize) < row_count);
+        let is_too_small = |(_, limit): &(Name, Option<u32>)| {
+            limit.is_some_and(|limit| (limit as usize) < row_count)
+        };
         &self.queries[self.queries.partition_point(is_too_small).min(self.queries.len() - 1)].0
     }
 }

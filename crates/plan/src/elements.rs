@@ -48,19 +48,23 @@ impl ElementSource {
             return Some((index, "a JSON array"));
         };
         let needs_objects =
-            self.columns.iter().any(|own| matches!(own.0, ElementColumn::Member(_)));
-        (needs_objects && !elements.iter().all(|own| own.get().starts_with('{')))
+            self.columns.iter().any(|column| matches!(column.0, ElementColumn::Member(_)));
+        (needs_objects && !elements.iter().all(|element| element.get().starts_with('{')))
             .then_some((index, "a JSON array of objects"))
     }
 
     /// The values of `columns` for each element. `None` if they are unknown or too many.
     fn list_rows(&self, values: &[Value]) -> Option<Vec<Vec<Value>>> {
         let list_elements = |&index: &usize| match values.get(index)? {
-            Value::Array(elements) => (!elements.iter().any(|own| matches!(own, Value::Array(_))))
-                .then(|| elements.to_vec()),
+            Value::Array(elements) => {
+                (!elements.iter().any(|element| matches!(element, Value::Array(_))))
+                    .then(|| elements.to_vec())
+            }
             Value::Json(text) => {
                 let elements: Vec<&RawValue> = serde_json::from_str(text).ok()?;
-                Some(elements.into_iter().map(|own| Value::Json(own.get().into())).collect())
+                Some(
+                    elements.into_iter().map(|element| Value::Json(element.get().into())).collect(),
+                )
             }
             Value::Null => Some(Vec::new()),
             _ => None,
@@ -68,7 +72,7 @@ impl ElementSource {
         let lists: Vec<Vec<Value>> =
             self.parameters.iter().map(list_elements).collect::<Option<_>>()?;
         let count =
-            lists.iter().map(Vec::len).max().filter(|own| *own <= PREDICTED_ELEMENT_COUNT_MAX)?;
+            lists.iter().map(Vec::len).max().filter(|item| *item <= PREDICTED_ELEMENT_COUNT_MAX)?;
         let create_row = |index: usize| {
             let members: BTreeMap<String, &RawValue> = match lists[0].get(index) {
                 Some(Value::Json(text)) => serde_json::from_str(text).unwrap_or_default(),
@@ -81,7 +85,7 @@ impl ElementSource {
                     }
                     ElementColumn::Member(name) => members
                         .get(&**name)
-                        .map_or(Value::Null, |own| read_member(own.get(), value_type)),
+                        .map_or(Value::Null, |member| read_member(member.get(), value_type)),
                     ElementColumn::Ordinality => Value::Int(index as i64 + 1),
                 }
             }))
@@ -98,7 +102,7 @@ fn read_member(json: &str, value_type: &Type) -> Value {
         Type::Json | Type::Jsonb => parse(json),
         Type::Array(_) => Value::Unknown,
         _ if json.starts_with('"') => {
-            serde_json::from_str::<String>(json).map_or(Value::Unknown, |own| parse(&own))
+            serde_json::from_str::<String>(json).map_or(Value::Unknown, |item| parse(&item))
         }
         _ => parse(json),
     }
@@ -107,14 +111,15 @@ fn read_member(json: &str, value_type: &Type) -> Value {
 impl MutationPlan {
     /// The first argument that a statement cannot read as its elements.
     pub(crate) fn find_invalid_elements(&self, values: &[Value]) -> Option<(Name, ValueError)> {
-        let mut sources = self.statements.iter().filter_map(|own| own.element_source.as_ref());
-        let (index, expected) = sources.find_map(|own| own.find_invalid_argument(values))?;
+        let mut sources =
+            self.statements.iter().filter_map(|statement| statement.element_source.as_ref());
+        let (index, expected) = sources.find_map(|source| source.find_invalid_argument(values))?;
         Some((self.parameters[index].name.clone(), ValueError::from_expected_json(expected)))
     }
 
     /// The write with `values` as a device predicts it. `None` unless a statement has an [`ElementSource`].
     pub fn expand_elements(&self, values: &[Value]) -> Option<ExpandedWrite> {
-        self.statements.iter().find(|own| own.element_source.is_some())?;
+        self.statements.iter().find(|statement| statement.element_source.is_some())?;
         let rows = Vec::from_iter(self.statements.iter().map(|statement| {
             statement.device_form.as_ref()?;
             statement.element_source.as_ref()?.list_rows(values)
@@ -132,7 +137,7 @@ impl MutationPlan {
                 }
                 None => (template, vec![Vec::new()]),
             };
-            let columns = statement.element_source.iter().flat_map(|own| &own.columns);
+            let columns = statement.element_source.iter().flat_map(|item| &item.columns);
             for row in rows {
                 let (mut copy, offset) = (template.clone(), parameters.len());
                 copy.renumber_all_parameters(&|index| match index

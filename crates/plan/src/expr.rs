@@ -144,7 +144,8 @@ impl Expr {
 
     /// The column and the value of an exact `column = expression of parameters`.
     pub fn find_parameter_equality(&self) -> Option<(ColumnRef, &Expr)> {
-        let has_parameter = |value: &Expr| value.contains(|own| matches!(own, Expr::Parameter(_)));
+        let has_parameter =
+            |value: &Expr| value.contains(|character| matches!(character, Expr::Parameter(_)));
         self.iter_equal_sides().find_map(|sides| match sides {
             (Expr::Column(column), value) if has_parameter(value) && !value.has_column() => {
                 value.is_exact().then_some((*column, value))

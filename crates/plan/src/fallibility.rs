@@ -17,14 +17,14 @@ impl Expr {
     pub fn can_fail_outside<'a>(&self, generated: impl Iterator<Item = &'a Expr> + Clone) -> bool {
         let count_partial = |root: &Expr| {
             let mut count = 0;
-            root.visit(&mut |own| count += usize::from(own.is_partial()));
+            root.visit(&mut |item| count += usize::from(item.is_partial()));
             count
         };
         let mut has_other = false;
         // `visit` reaches the operations inside a generated expression directly after it.
         let mut skipped_count = 0;
         self.visit(&mut |expr| {
-            if skipped_count == 0 && generated.clone().any(|own| own == expr) {
+            if skipped_count == 0 && generated.clone().any(|candidate| candidate == expr) {
                 skipped_count = count_partial(expr);
             }
             if expr.is_partial() {
@@ -61,7 +61,7 @@ impl Expr {
     /// true whenever this condition is.
     fn relax(&self, is_removed: &impl Fn(&Expr) -> bool) -> Expr {
         let relax_all =
-            |operands: &[Expr]| operands.iter().map(|own| own.relax(is_removed)).collect();
+            |operands: &[Expr]| operands.iter().map(|operand| operand.relax(is_removed)).collect();
         match self {
             Expr::And(operands) => Expr::And(relax_all(operands)),
             Expr::Or(operands) => Expr::Or(relax_all(operands)),
@@ -85,31 +85,34 @@ fn is_total_cast(from: &Type, to: &Type) -> bool {
 
 impl QueryPlan {
     pub fn can_fail(&self, condition: &Expr) -> bool {
-        condition.can_fail_outside(self.generated_columns.iter().map(|own| &own.expr))
+        condition.can_fail_outside(self.generated_columns.iter().map(|column| &column.expr))
     }
 
     /// The plan that a node runs, which has the same results. A conjunct that can fail gets a copy
     /// without those parts, whose verdict overrides the error. If claims apply through other
     /// sources, it also leaves its source's filter, which is evaluated without them.
     pub fn guard_conjuncts(self: Arc<Self>) -> Arc<Self> {
-        let is_guarded = |own: &Expr| self.can_fail(own);
+        let is_guarded = |expr: &Expr| self.can_fail(expr);
         let mut conjuncts =
-            self.sources.iter().flat_map(|own| own.filter.iter().chain(&own.residual));
-        if !self.parameters.iter().any(|own| own.is_claim) || !conjuncts.any(is_guarded) {
+            self.sources.iter().flat_map(|source| source.filter.iter().chain(&source.residual));
+        if !self.parameters.iter().any(|parameter| parameter.is_claim) || !conjuncts.any(is_guarded)
+        {
             return self;
         }
         let mut plan = Self::clone(&self);
         let has_claim = |conjunct: &Expr| {
             conjunct.contains(
-                |own| matches!(own, Expr::Parameter(index) if self.parameters[*index].is_claim),
+                |character| matches!(character, Expr::Parameter(index) if self.parameters[*index].is_claim),
             )
         };
         for (index, source) in plan.sources.iter_mut().enumerate() {
             for conjuncts in [&mut source.filter, &mut source.residual] {
-                let nested =
-                    conjuncts.iter().filter(|own| matches!(own, Expr::And(_) | Expr::Or(_)));
-                let relaxed =
-                    nested.filter(|own| is_guarded(own)).map(|own| own.relax(&is_guarded));
+                let nested = conjuncts
+                    .iter()
+                    .filter(|conjunct| matches!(conjunct, Expr::And(_) | Expr::Or(_)));
+                let relaxed = nested
+                    .filter(|nested| is_guarded(nested))
+                    .map(|nested| nested.relax(&is_guarded));
                 conjuncts.extend(Vec::from_iter(relaxed));
             }
             let has_other_claims = self.sources.iter().enumerate().any(|(other_index, other)| {
@@ -117,7 +120,7 @@ impl QueryPlan {
                     || (other_index != index && other.filter.iter().any(has_claim))
             });
             if has_other_claims {
-                source.residual.extend(source.filter.extract_if(.., |own| is_guarded(own)));
+                source.residual.extend(source.filter.extract_if(.., |filter| is_guarded(filter)));
             }
         }
         Arc::new(plan)

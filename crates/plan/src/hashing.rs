@@ -41,7 +41,8 @@ impl fmt::Debug for HashSecret {
 impl Hashing {
     /// The sources that a hashed value of `plan` is read from, in order.
     pub fn list_sources(&self, plan: &QueryPlan) -> Vec<usize> {
-        let mut sources: Vec<usize> = self.witness_columns.iter().map(|own| own.source).collect();
+        let mut sources: Vec<usize> =
+            self.witness_columns.iter().map(|column| column.source).collect();
         for &field in &self.fields {
             plan.fields[field].expr.visit(&mut |expr| {
                 if let Expr::Column(column) = expr {
@@ -115,7 +116,9 @@ impl QueryPlan {
         let column = table.columns.len();
         let name = format!("{HASH_COLUMN_PREFIX}{column}").into();
         table.columns.push(Column { name, value_type: Type::Uuid, is_nullable: false });
-        for key_column in table.key.iter_mut().filter(|own| Some(**own) == hashed_column) {
+        for key_column in
+            table.key.iter_mut().filter(|candidate| Some(**candidate) == hashed_column)
+        {
             *key_column = column;
         }
         ColumnRef { source, column }

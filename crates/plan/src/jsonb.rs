@@ -135,12 +135,14 @@ impl Jsonb {
     fn contains_nested(&self, other: &Jsonb) -> bool {
         match (self, other) {
             (Jsonb::Object(_), Jsonb::Object(members)) => members.iter().all(|(key, member)| {
-                self.get_member(key).is_some_and(|own| own.contains_nested(member))
+                self.get_member(key).is_some_and(|item| item.contains_nested(member))
             }),
-            (Jsonb::Array(own_elements), Jsonb::Array(elements)) => elements
-                .iter()
-                .all(|element| own_elements.iter().any(|own| own.contains_nested(element))),
-            (Jsonb::Number(own), Jsonb::Number(number)) => own.compare(number).is_eq(),
+            (Jsonb::Array(own_elements), Jsonb::Array(elements)) => {
+                elements.iter().all(|element| {
+                    own_elements.iter().any(|own_element| own_element.contains_nested(element))
+                })
+            }
+            (Jsonb::Number(item), Jsonb::Number(number)) => item.compare(number).is_eq(),
             _ => self == other,
         }
     }

@@ -30,14 +30,16 @@ impl MutationPlan {
     pub fn may_be_version(&self, index: usize) -> bool {
         use Type::*;
         let Parameter { value_type, is_claim, .. } = &self.parameters[index];
-        let mut lookups = self
-            .statements
-            .iter()
-            .flat_map(|own| own.rows.iter().skip((own.action == Action::Insert).into()));
+        let mut lookups = self.statements.iter().flat_map(|statement| {
+            statement.rows.iter().skip((statement.action == Action::Insert).into())
+        });
         !is_claim
             && !matches!(value_type.get_scalar_type(), Bool | Uuid | Time | Timestamp | TimestampTz)
-            && !lookups.any(|own| {
-                own.key.iter().any(|key| key.contains(|own| *own == Expr::Parameter(index)))
+            && !lookups.any(|lookup| {
+                lookup
+                    .key
+                    .iter()
+                    .any(|key| key.contains(|character| *character == Expr::Parameter(index)))
             })
     }
 }
@@ -131,7 +133,7 @@ impl Statement {
     pub fn may_read_indirectly(&self, name: &Name) -> bool {
         match &self.indirect_relations {
             Some(names) => names.contains(name),
-            None => self.rows.iter().all(|own| own.table.name.name != *name),
+            None => self.rows.iter().all(|row| row.table.name.name != *name),
         }
     }
 
@@ -163,12 +165,13 @@ impl Statement {
     pub fn needs_rows(&self) -> bool {
         self.row_count != Some(RowCount::Any)
             || !self.listed_keys.is_empty()
-            || self.element_source.as_ref().is_some_and(|own| own.is_counted)
+            || self.element_source.as_ref().is_some_and(|source| source.is_counted)
     }
 
     /// Whether it can change a row that exists.
     pub fn changes_existing_rows(&self) -> bool {
-        self.action != Action::Insert || self.conflict.as_ref().is_some_and(|own| own.is_update)
+        self.action != Action::Insert
+            || self.conflict.as_ref().is_some_and(|conflict| conflict.is_update)
     }
 
     /// Whether it changes exactly the row with its key, or is rejected.
@@ -178,7 +181,7 @@ impl Statement {
 
     /// The statement and the updates of its conflict clause.
     pub fn iter_branches(&self) -> impl Iterator<Item = &Statement> {
-        [self].into_iter().chain(self.conflict.iter().flat_map(|own| &own.updates))
+        [self].into_iter().chain(self.conflict.iter().flat_map(|item| &item.updates))
     }
 
     pub fn find_prediction(&self, assignment: usize) -> Option<&Expr> {

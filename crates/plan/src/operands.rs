@@ -27,7 +27,9 @@ impl QueryPlan {
         let (mut operands, mut pending) = (Vec::new(), vec![self.fields[field].expr.clone()]);
         while let Some(mut expr) = pending.pop() {
             if list_columns(&expr).len() > 1 || is_arithmetic(&expr) || expr.catches_errors() {
-                pending.extend(expr.list_operands_mut().into_iter().rev().map(|own| own.clone()));
+                pending.extend(
+                    expr.list_operands_mut().into_iter().rev().map(|operand| operand.clone()),
+                );
             } else if expr != self.fields[field].expr {
                 // The field's conditions may skip it.
                 operands.push(catch_errors(expr));
@@ -188,7 +190,8 @@ impl QueryPlan {
 
     /// Whether the value of `expr` contains each of its arguments.
     fn is_container(&self, expr: &Expr) -> bool {
-        let is_total = |arguments: &[Expr]| !arguments.iter().any(|own| self.is_nullable(own));
+        let is_total =
+            |arguments: &[Expr]| !arguments.iter().any(|argument| self.is_nullable(argument));
         match expr {
             Expr::Cast { to: Type::Text(None), .. } => true,
             Expr::Call { function: Function::MakeArray, .. } => true,

@@ -56,13 +56,16 @@ impl Expr {
         let mut expr = self.is_delegated().then(|| self.clone())?;
         let create_array = |element: &Type| Type::Array(Arc::new(element.clone()));
         let (slots, result_type): (Vec<(&mut Expr, Type)>, Type) = match &mut expr {
-            Expr::Compare { comparison: own, left, right } => (
-                vec![(left, own.operand_type.clone()), (right, own.operand_type.clone())],
+            Expr::Compare { comparison, left, right } => (
+                vec![
+                    (left, comparison.operand_type.clone()),
+                    (right, comparison.operand_type.clone()),
+                ],
                 Type::Bool,
             ),
-            Expr::CompareArray { comparison: own, left, array, .. } => {
-                let array_type = create_array(&own.operand_type);
-                (vec![(left, own.operand_type.clone()), (array, array_type)], Type::Bool)
+            Expr::CompareArray { comparison, left, array, .. } => {
+                let array_type = create_array(&comparison.operand_type);
+                (vec![(left, comparison.operand_type.clone()), (array, array_type)], Type::Bool)
             }
             Expr::Call { function, arguments, result_type, .. } => {
                 use Function::*;
@@ -194,7 +197,8 @@ impl Operation {
 impl QueryPlan {
     /// The plan's conjuncts and fields.
     pub fn iter_expressions(&self) -> impl Iterator<Item = &Expr> {
-        let conjuncts = self.sources.iter().flat_map(|own| own.filter.iter().chain(&own.residual));
+        let conjuncts =
+            self.sources.iter().flat_map(|source| source.filter.iter().chain(&source.residual));
         conjuncts.chain(self.fields.iter().map(|field| &field.expr))
     }
 }

@@ -93,8 +93,8 @@ impl<'a> RowRanks<'a> {
     pub fn write_sort_key(self, collation: &Collation, text: &str, output: &mut Vec<u8>) {
         let find_rank = |rank: &'a Value| match rank {
             Value::Array(rank) => match &**rank {
-                [Value::Text(name), Value::Text(own), Value::Bytes(rank)]
-                    if **own == *text && **name == collation.to_sql() =>
+                [Value::Text(name), Value::Text(candidate), Value::Bytes(rank)]
+                    if **candidate == *text && **name == collation.to_sql() =>
                 {
                     Some(rank)
                 }
@@ -150,7 +150,7 @@ impl QueryPlan {
             Output::Groups { columns, order, .. } => (Some(columns), order),
         };
         order.iter().filter(|key| !key.collation.is_exact()).filter_map(move |key| {
-            match columns.map_or(GroupValue::Field(key.index), |own| own[key.index].value) {
+            match columns.map_or(GroupValue::Field(key.index), |columns| columns[key.index].value) {
                 GroupValue::Field(field) => Some((field, &key.collation)),
                 GroupValue::Count | GroupValue::CountIf(_) => None,
             }

@@ -6,7 +6,10 @@ use crate::{Collation, Expr, Function, Type};
 pub fn rewrite_leaves(expr: &mut Expr, rewrite: &mut impl FnMut(&mut Expr)) {
     match expr {
         Expr::Literal(..) | Expr::Parameter(_) | Expr::Column(_) | Expr::Exists(_) => rewrite(expr),
-        _ => expr.list_operands_mut().into_iter().for_each(|own| rewrite_leaves(own, rewrite)),
+        _ => expr
+            .list_operands_mut()
+            .into_iter()
+            .for_each(|operand| rewrite_leaves(operand, rewrite)),
     }
 }
 

@@ -77,23 +77,24 @@ impl QueryPlan {
 
     fn is_restricted(&self, source: usize) -> bool {
         let source = &self.sources[source];
-        source.filter.iter().chain(&source.residual).any(|own| self.requires_claim_match(own))
+        source.filter.iter().chain(&source.residual).any(|item| self.requires_claim_match(item))
     }
 
     /// Whether `condition` holds only if a value of the row, or of a linked row, matches a claim.
     fn requires_claim_match(&self, condition: &Expr) -> bool {
         use Function::{ContainedBy, Contains, Overlaps};
-        let is_claim =
-            |own: &Expr| matches!(own, Expr::Parameter(index) if self.parameters[*index].is_claim);
-        let is_argument = |own: &Expr| matches!(own, Expr::Parameter(_)) && !is_claim(own);
+        let is_claim = |expr: &Expr| matches!(expr, Expr::Parameter(index) if self.parameters[*index].is_claim);
+        let is_argument = |expr: &Expr| matches!(expr, Expr::Parameter(_)) && !is_claim(expr);
         let is_match = || {
             condition.has_column()
                 && condition.contains(is_claim)
                 && !condition.contains(is_argument)
         };
         match condition {
-            Expr::And(operands) => operands.iter().any(|own| self.requires_claim_match(own)),
-            Expr::Or(operands) => operands.iter().all(|own| self.requires_claim_match(own)),
+            Expr::And(operands) => {
+                operands.iter().any(|operand| self.requires_claim_match(operand))
+            }
+            Expr::Or(operands) => operands.iter().all(|operand| self.requires_claim_match(operand)),
             Expr::Exists(source) => self.is_correlated(*source) && self.is_restricted(*source),
             Expr::Compare { comparison, .. }
             | Expr::CompareArray { comparison, is_all: false, .. } => {
@@ -111,10 +112,9 @@ impl QueryPlan {
 
     /// Whether a column or an argument links a subquery to the rows. Otherwise it tests a role.
     fn is_correlated(&self, source: usize) -> bool {
-        let is_argument =
-            |own: &Expr| matches!(own, Expr::Parameter(index) if !self.parameters[*index].is_claim);
+        let is_argument = |expr: &Expr| matches!(expr, Expr::Parameter(index) if !self.parameters[*index].is_claim);
         let source = &self.sources[source];
         source.link.as_ref().is_some_and(|link| !link.columns.is_empty())
-            || source.filter.iter().any(|own| own.contains(is_argument))
+            || source.filter.iter().any(|item| item.contains(is_argument))
     }
 }

@@ -213,7 +213,7 @@ impl Reader<'_> {
     fn read_statement(&mut self) {
         let token_count = self.tokens.len();
         let is_conflict =
-            |&own: &usize| self.is_at(own, &["on"]) && self.is_at(own + 1, &["conflict"]);
+            |&index: &usize| self.is_at(index, &["on"]) && self.is_at(index + 1, &["conflict"]);
         let end = (0..token_count).rfind(is_conflict).unwrap_or(token_count);
         let (columns, values, scope, body_start) = match self.statement.action {
             Action::Call => (Vec::new(), Vec::new(), Vec::new(), 1),
@@ -246,7 +246,7 @@ impl Reader<'_> {
                 let values = self.split_top(values, &[","]);
                 if columns.is_empty() {
                     columns = self.infer_columns(&values);
-                    let has_wildcard = values.iter().any(|own| self.is_at(own.end - 1, &["*"]));
+                    let has_wildcard = values.iter().any(|value| self.is_at(value.end - 1, &["*"]));
                     self.outline.omitted_list = (!has_wildcard && !values.is_empty())
                         .then(|| (self.ranges[list_end].start, values.len()));
                 }
@@ -265,7 +265,9 @@ impl Reader<'_> {
                 let range = self.ranges[value.start].start..self.ranges[value.end - 1].end;
                 self.outline.inserted_ranges.push((column.clone(), range));
                 let parameter = self.list_parameters(self.find_text_operand(value.clone())).next();
-                self.outline.inserted_parameters.extend(parameter.map(|own| (column.clone(), own)));
+                self.outline
+                    .inserted_parameters
+                    .extend(parameter.map(|parameter| (column.clone(), parameter)));
             }
             self.read_assignment(self.statement, column, value);
         }
@@ -275,7 +277,9 @@ impl Reader<'_> {
         if self.statement.action == Action::Call && self.is_at(0, &["select"]) {
             self.read_calls(1..self.find_top(1..end, &["from", "where"]), &scope);
         }
-        if let Some(conflict) = self.statement.conflict.as_ref().filter(|own| own.is_update) {
+        if let Some(conflict) =
+            self.statement.conflict.as_ref().filter(|conflict| conflict.is_update)
+        {
             self.read_conflict_key(end + 2);
             let range = self.find_top(end..token_count, &["set"]) + 1..token_count;
             let (columns, values) = self.read_set_list(range.clone());
@@ -297,11 +301,11 @@ impl Reader<'_> {
             // The plan can have a parameter in place of a column that the guard equates with it.
             let is_simple =
                 self.is_at(value.start, &["default"]) || self.list_names(value.clone()).is_empty();
-            let is_foreign = |own: &Expr| matches!(own, Expr::Parameter(index) if !parameters.contains(index) && !self.parameters[*index].is_claim);
+            let is_foreign = |expr: &Expr| matches!(expr, Expr::Parameter(index) if !parameters.contains(index) && !self.parameters[*index].is_claim);
             let assignment =
                 assignments.next_if(|(_, expr)| !is_simple || !expr.contains(is_foreign));
             let columns = &self.statement.rows[0].table.columns;
-            assignment.map_or_else(|| "".into(), |(own, _)| columns[*own].name.clone())
+            assignment.map_or_else(|| "".into(), |(item, _)| columns[*item].name.clone())
         };
         values.iter().map(infer_column).collect()
     }
@@ -327,7 +331,7 @@ impl Reader<'_> {
     fn read_assignment(&mut self, statement: &Statement, name: &Name, value: Range<usize>) {
         let Statement { rows, assignments, action, .. } = statement;
         let columns = &rows[0].table.columns;
-        let Some((index, expr)) = assignments.iter().find(|(own, _)| columns[*own].name == *name)
+        let Some((index, expr)) = assignments.iter().find(|(item, _)| columns[*item].name == *name)
         else {
             return;
         };
@@ -366,7 +370,8 @@ impl Reader<'_> {
             self.get_name(alias_position).filter(|_| alias_position < range.end && !is_keyword);
         let end = if alias.is_some() { alias_position + 1 } else { last + 1 };
         let table_sql = &self.statement.sql[self.ranges[start].start..self.ranges[last].end];
-        let is_target = self.outline.relations.first().is_none_or(|own| own.table_sql == table_sql);
+        let is_target =
+            self.outline.relations.first().is_none_or(|relation| relation.table_sql == table_sql);
         let schema_name = match self.statement.get_table().filter(|_| is_target) {
             Some(target) => Some(target.name.schema.clone()),
             None => (last > start).then(|| self.get_name(last - 2)).flatten(),
@@ -389,13 +394,13 @@ impl Reader<'_> {
     }
 
     fn may_name_with_query(&self, name: &Name) -> bool {
-        (1..self.tokens.len()).any(|own| {
-            self.get_name(own).as_ref() == Some(name)
-                && self.is_at(own - 1, &["with", "recursive", ","])
-                && (self.is_at(own + 1, &["("])
+        (1..self.tokens.len()).any(|index| {
+            self.get_name(index).as_ref() == Some(name)
+                && self.is_at(index - 1, &["with", "recursive", ","])
+                && (self.is_at(index + 1, &["("])
                     || self
                         .tokens
-                        .get(own + 2)
+                        .get(index + 2)
                         .is_some_and(|next| next.is_any(&["(", "not", "materialized"])))
         })
     }
@@ -412,7 +417,7 @@ impl Reader<'_> {
 
     fn set_column(&mut self, position: usize, name: &Name, relations: Vec<usize>) {
         let uses = &mut self.outline.parameter_uses;
-        let index = uses.partition_point(|own| own.range.start < self.ranges[position].start);
+        let index = uses.partition_point(|item| item.range.start < self.ranges[position].start);
         uses[index].column = Some((name.clone(), relations));
     }
 
@@ -420,7 +425,7 @@ impl Reader<'_> {
     fn is_at(&self, position: usize, texts: &[&str]) -> bool {
         let is_name = |token: &Token| {
             matches!(token, Token::Word(_))
-                && self.tokens[..position].last().is_some_and(|own| own.is_any(&["as", "."]))
+                && self.tokens[..position].last().is_some_and(|token| token.is_any(&["as", "."]))
         };
         self.tokens.get(position).is_some_and(|token| token.is_any(texts) && !is_name(token))
     }
@@ -469,9 +474,9 @@ impl Reader<'_> {
 }
 
 /// Whether `own` cannot hold all digits of a value of `other`.
-pub fn is_rounding_type(own: &Type, other: &Type) -> bool {
+pub fn is_rounding_type(own_type: &Type, other: &Type) -> bool {
     matches!(
-        (own, other),
+        (own_type, other),
         (Type::Float4, Type::Float8 | Type::Numeric(_)) | (Type::Float8, Type::Numeric(_))
     )
 }
@@ -487,7 +492,7 @@ fn is_increment(expr: &Expr, column: usize) -> bool {
         Expr::Call { result_type: Type::Jsonb, .. } => false,
         // `count + (:counted - count)` replaces the value.
         Expr::Call { function: Add | Subtract, arguments, .. }
-            if arguments.iter().all(|own| has_old_term(own, column)) =>
+            if arguments.iter().all(|argument| has_old_term(argument, column)) =>
         {
             false
         }
@@ -510,8 +515,8 @@ fn is_amount(expr: &Expr, column: usize, parameter: usize) -> bool {
     expr.contains(|call| match call {
         Expr::Call { function: Function::Greatest | Function::Least, .. } => false,
         Expr::Call { arguments, .. } if is_increment(call, column) => {
-            let mut amounts = arguments.iter().filter(|own| !is_increment(own, column));
-            amounts.any(|own| own.contains(|leaf| *leaf == Expr::Parameter(parameter)))
+            let mut amounts = arguments.iter().filter(|argument| !is_increment(argument, column));
+            amounts.any(|amount| amount.contains(|leaf| *leaf == Expr::Parameter(parameter)))
         }
         _ => false,
     })
@@ -521,7 +526,9 @@ fn is_amount(expr: &Expr, column: usize, parameter: usize) -> bool {
 fn has_old_term(expr: &Expr, column: usize) -> bool {
     match expr {
         Expr::Call { function: Function::Greatest | Function::Least, .. } => false,
-        Expr::Call { arguments, .. } => arguments.iter().any(|own| has_old_term(own, column)),
+        Expr::Call { arguments, .. } => {
+            arguments.iter().any(|argument| has_old_term(argument, column))
+        }
         Expr::Cast { operand, .. } => has_old_term(operand, column),
         _ => is_old_value(expr, column),
     }
@@ -529,7 +536,7 @@ fn has_old_term(expr: &Expr, column: usize) -> bool {
 
 fn is_old_value(expr: &Expr, column: usize) -> bool {
     match expr {
-        Expr::Column(own) => (own.source, own.column) == (0, column),
+        Expr::Column(candidate) => (candidate.source, candidate.column) == (0, column),
         Expr::Cast { operand, .. } => is_old_value(operand, column),
         Expr::Call { function: Function::Coalesce, arguments, .. } => {
             is_old_value(&arguments[0], column)

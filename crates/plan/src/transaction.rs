@@ -62,7 +62,7 @@ impl TransactionCall {
     /// The inverse of [`Self::format_arguments`].
     pub fn parse_arguments(arguments: &JsonObject) -> Result<Vec<Self>, TransactionError> {
         let calls = arguments.get(CALLS_ARGUMENT).filter(|_| arguments.len() == 1);
-        calls.and_then(|own| Vec::deserialize(own).ok()).ok_or(TransactionError::Malformed)
+        calls.and_then(|calls| Vec::deserialize(calls).ok()).ok_or(TransactionError::Malformed)
     }
 }
 
@@ -99,23 +99,24 @@ impl MutationPlan {
         }
         // Deferred triggers run at the end of the transaction, under one role.
         let has_first_role = |plan: &MutationPlan| {
-            let [role, first] = [plan, &plans[0]].map(|own| Some(&own.policy_role.as_ref()?.name));
+            let [role, first] =
+                [plan, &plans[0]].map(|item| Some(&item.policy_role.as_ref()?.name));
             role == first
         };
-        if let Some(plan) = plans.iter().find(|own| !has_first_role(own)) {
+        if let Some(plan) = plans.iter().find(|plan| !has_first_role(plan)) {
             return Err(TransactionError::DifferentRoles(plan.name.clone(), plans[0].name.clone()));
         }
         let mut transaction = Self {
-            id: compute_transaction_id(plans.iter().map(|own| own.id)),
+            id: compute_transaction_id(plans.iter().map(|plan| plan.id)),
             name: TRANSACTION_NAME.into(),
             parameters: Vec::new(),
             statements: Vec::new(),
             policy_role: plans[0].policy_role.clone(),
-            applies_after_restore: plans.iter().all(|own| own.applies_after_restore),
+            applies_after_restore: plans.iter().all(|plan| plan.applies_after_restore),
             shared_functions: Vec::new(),
             calls: Vec::new(),
         };
-        let clock_index = plans.iter().map(|own| own.parameters.len()).sum::<usize>() + 1;
+        let clock_index = plans.iter().map(|plan| plan.parameters.len()).sum::<usize>() + 1;
         for plan in plans {
             let (offset, parameter_count) = (transaction.parameters.len(), plan.parameters.len());
             let renumber =
@@ -152,7 +153,7 @@ impl MutationPlan {
         let mut pairs = self.parameters.iter().zip(values);
         let mut format_next = |count| -> JsonObject {
             (pairs.by_ref().take(count).filter(|(parameter, _)| !parameter.is_claim))
-                .map(|(own, value)| (own.name.to_string(), value.to_json(&own.value_type)))
+                .map(|(item, value)| (item.name.to_string(), value.to_json(&item.value_type)))
                 .collect()
         };
         if !self.is_transaction() {
@@ -212,7 +213,7 @@ impl Statement {
         for (index, range) in list_placeholders(sql).into_iter().rev() {
             sql.replace_range(range, &format!("${}", renumber(index) + 1));
         }
-        let keys = rows.iter_mut().flat_map(|own| &mut own.key);
+        let keys = rows.iter_mut().flat_map(|row| &mut row.key);
         let values = assignments.iter_mut().chain(predictions).map(|(_, expr)| expr);
         for expr in keys.chain(values).chain(filter.iter_mut().flatten()) {
             rewrite_leaves(expr, &mut |leaf| {
@@ -221,11 +222,11 @@ impl Statement {
                 }
             });
         }
-        let element_indexes = element_source.iter_mut().flat_map(|own| &mut own.parameters);
+        let element_indexes = element_source.iter_mut().flat_map(|item| &mut item.parameters);
         listed_keys.iter_mut().chain(element_indexes).for_each(|index| *index = renumber(*index));
-        let updates = conflict.iter_mut().flat_map(|own| &mut own.updates);
+        let updates = conflict.iter_mut().flat_map(|item| &mut item.updates);
         updates
             .chain(device_form.as_deref_mut())
-            .for_each(|own| own.renumber_all_parameters(renumber));
+            .for_each(|update| update.renumber_all_parameters(renumber));
     }
 }

@@ -56,8 +56,8 @@ impl PlanSql<'_> {
     }
 
     fn list_conjuncts(&self, source: usize) -> Vec<String> {
-        let own = &self.plan.sources[source];
-        let equalities = own.link.iter().flat_map(|link| {
+        let own_source = &self.plan.sources[source];
+        let equalities = own_source.link.iter().flat_map(|link| {
             link.columns.iter().map(|&(parent_column, column)| {
                 let parent = ColumnRef { source: link.parent, column: parent_column };
                 let own = ColumnRef { source, column };
@@ -65,23 +65,25 @@ impl PlanSql<'_> {
                 format!("{} {operator} {}", self.get_column_sql(own), self.get_column_sql(parent))
             })
         });
-        equalities.chain(own.filter.iter().chain(&own.residual).map(|e| e.to_sql(self))).collect()
+        equalities
+            .chain(own_source.filter.iter().chain(&own_source.residual).map(|e| e.to_sql(self)))
+            .collect()
     }
 
     fn get_condition_sql(&self, source: usize) -> String {
         let conjuncts = self.list_conjuncts(source);
-        let own = &self.plan.sources[source];
-        let link_count = own.link.as_ref().map_or(0, |link| link.columns.len());
-        let exprs = Vec::from_iter(own.filter.iter().chain(&own.residual));
+        let source = &self.plan.sources[source];
+        let link_count = source.link.as_ref().map_or(0, |link| link.columns.len());
+        let exprs = Vec::from_iter(source.filter.iter().chain(&source.residual));
         let (fallible, infallible): (Vec<_>, Vec<_>) =
             (conjuncts.iter().enumerate()).partition(|(index, _)| {
                 *index >= link_count && self.plan.can_fail(exprs[index - link_count])
             });
         let guard =
-            infallible.iter().fold("true".to_owned(), |sql, (_, own)| format!("{sql} AND {own}"));
+            infallible.iter().fold("true".to_owned(), |sql, (_, item)| format!("{sql} AND {item}"));
         // An error must not come from a row that the other conjuncts exclude.
         let guard_conjunct =
-            |(_, own): &(usize, &String)| format!(" AND CASE WHEN {guard} THEN {own} END");
+            |(_, item): &(usize, &String)| format!(" AND CASE WHEN {guard} THEN {item} END");
         guard.clone() + &String::from_iter(fallible.iter().map(guard_conjunct))
     }
 

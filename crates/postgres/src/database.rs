@@ -9,7 +9,7 @@ use std::time::Duration;
 use muster_plan::{Catalog, Value};
 use muster_protocol::{Commit, DatabaseId};
 use muster_stream::{
-    EvaluationRequest, FetchError, FetchRequest, FetchResult, Lane, Owner, StreamEvent,
+    EvaluationRequest, FetchError, FetchRequest, FetchResult, Owner, SchedulingClass, StreamEvent,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_postgres::Client;
@@ -256,25 +256,25 @@ impl Database {
     pub async fn find_attachment(
         &self,
         search: &crate::AttachmentSearch,
-        lane: Lane,
+        scheduling_class: SchedulingClass,
         owner: &Owner,
     ) -> Result<bool, FetchError> {
-        self.inner.fetcher.find_attachment(search, lane, owner).await
+        self.inner.fetcher.find_attachment(search, scheduling_class, owner).await
     }
 
     /// Returns one value per row of `request`.
     pub async fn evaluate(&self, request: EvaluationRequest) -> Result<Vec<Value>, FetchError> {
-        self.inner.evaluator.evaluate(request, Lane::Slow, None).await
+        self.inner.evaluator.evaluate(request, SchedulingClass::Slow, None).await
     }
 
     /// Like [`Self::evaluate`], but within the share of `owner`. Dropping the future ends the statement.
     pub async fn evaluate_for_owner(
         &self,
         request: EvaluationRequest,
-        lane: Lane,
+        scheduling_class: SchedulingClass,
         owner: &Owner,
     ) -> Result<Vec<Value>, FetchError> {
-        self.inner.evaluator.evaluate(request, lane, Some(owner)).await
+        self.inner.evaluator.evaluate(request, scheduling_class, Some(owner)).await
     }
 
     pub fn get_sets(&self) -> &SetDatabase {

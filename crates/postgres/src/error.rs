@@ -131,7 +131,7 @@ impl Error {
         let is_about_server = ["08", "25", "28", "3D", "42501", "53", "57"];
         if error.where_().is_none()
             && (error.position().is_some()
-                || is_about_server.iter().any(|own| code.starts_with(own)))
+                || is_about_server.iter().any(|item| code.starts_with(item)))
         {
             return self.to_string();
         }

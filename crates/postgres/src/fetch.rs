@@ -51,12 +51,14 @@ impl Fetcher {
         owner: Option<&Owner>,
     ) -> Result<FetchResult, FetchError> {
         let adaptations = self.adaptations.borrow().clone();
-        let FetchLimits { lane, is_foreground, .. } = request.limits;
+        let FetchLimits { scheduling_class, is_foreground, .. } = request.limits;
         let operation = async move |session: &mut DatabaseSession, lease: &Lease| {
             run_request(session, &request, &adaptations, lease).await
         };
         flatten_result(
-            self.pool.run_statement(Request { lane, owner, is_foreground }, operation).await,
+            self.pool
+                .run_statement(Request { scheduling_class, owner, is_foreground }, operation)
+                .await,
         )
     }
 }
@@ -277,12 +279,11 @@ fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>
 
 /// Reads a generated column of the table `t` in place of its expression, so that its index applies.
 fn format_expr(plan: &QueryPlan, source: usize, expr: &Expr, names: &impl SqlNames) -> String {
-    let columns = plan
-        .generated_columns
-        .iter()
-        .filter(|own| own.source == source && matches!(own.expr, Expr::Sql(_) | Expr::Call { .. }));
-    columns.fold(expr.to_sql(names), |sql, own| {
-        sql.replace(&own.expr.to_sql(names), &format!("t.{}", quote_identifier(&own.name)))
+    let columns = plan.generated_columns.iter().filter(|column| {
+        column.source == source && matches!(column.expr, Expr::Sql(_) | Expr::Call { .. })
+    });
+    columns.fold(expr.to_sql(names), |sql, item| {
+        sql.replace(&item.expr.to_sql(names), &format!("t.{}", quote_identifier(&item.name)))
     })
 }
 
@@ -294,8 +295,8 @@ pub(crate) fn create_filter_sql(
     names: &impl SqlNames,
 ) -> String {
     let (fallible, infallible): (Vec<_>, Vec<_>) =
-        plan.sources[source].filter.iter().partition(|own| plan.can_fail(own));
-    conditions.extend(infallible.iter().map(|own| format_expr(plan, source, own, names)));
+        plan.sources[source].filter.iter().partition(|item| plan.can_fail(item));
+    conditions.extend(infallible.iter().map(|item| format_expr(plan, source, item, names)));
     if conditions.is_empty() {
         conditions.push("true".to_owned());
     }
@@ -315,7 +316,9 @@ pub(crate) fn create_filter_sql(
 /// PostgreSQL reports that only for a text that matches the rest, which would reveal the text.
 fn list_pattern_checks(plan: &QueryPlan, names: &impl SqlNames) -> Vec<String> {
     let mut checks = Vec::new();
-    for conjunct in plan.sources.iter().flat_map(|own| own.filter.iter().chain(&own.residual)) {
+    for conjunct in
+        plan.sources.iter().flat_map(|source| source.filter.iter().chain(&source.residual))
+    {
         conjunct.visit(&mut |expr| {
             if let Expr::Call { function: Function::Like | Function::ILike, arguments, .. } = expr
                 && !arguments[1].has_column()

@@ -17,7 +17,7 @@ pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(15);
 const STATEMENT_COUNT_MAX: usize = 1024;
 
 /// Settings that the SQL of this crate depends on, whatever the database's defaults are. Only
-/// pushes wait for the standbys: such a wait has no timeout, and the gate does it for barriers.
+/// pushes wait for the standbys: such a wait has no timeout, and the monitor does it for barriers.
 const SESSION_SETTINGS: &str = "
     SET search_path = pg_catalog, pg_temp;
     SET standard_conforming_strings = on;

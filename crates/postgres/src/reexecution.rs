@@ -157,7 +157,7 @@ fn list_settings(
         payload.insert(claim.name.to_string(), value.to_exact_json(&claim.value_type));
         // PostgreSQL refuses any other name for a setting.
         if claim.name.starts_with(char::is_alphabetic)
-            && claim.name.chars().all(|own| own.is_alphanumeric() || own == '_')
+            && claim.name.chars().all(|character| character.is_alphanumeric() || character == '_')
         {
             let text = value.to_postgres_text(&claim.value_type).unwrap_or_default();
             settings.push((format!("request.jwt.claim.{}", claim.name), text));
@@ -193,7 +193,7 @@ async fn read_rows(
     let arguments = values
         .iter()
         .zip(&plan.parameters)
-        .map(|(value, own)| (value.to_postgres_text(&own.value_type), PostgresType::TEXT));
+        .map(|(value, item)| (value.to_postgres_text(&item.value_type), PostgresType::TEXT));
     let limit = request.row_limit.map_or_else(|| "ALL".into(), |count| count.to_string());
     let sql = format!("{} LIMIT {limit}", executable.sql);
     let mut stream = std::pin::pin!(client.query_typed_raw(&sql, Vec::from_iter(arguments)).await?);

@@ -13,7 +13,7 @@ pub(crate) fn escape_nul(text: &str) -> String {
 
 /// Whether `plan` has an expression that only PostgreSQL evaluates, which can call any function.
 pub(crate) fn has_sql_expression(plan: &QueryPlan) -> bool {
-    plan.iter_expressions().any(|root| root.contains(|own| matches!(own, Expr::Sql(_))))
+    plan.iter_expressions().any(|root| root.contains(|character| matches!(character, Expr::Sql(_))))
 }
 
 /// Whether `collation` can be dropped and created again. A prepared statement would keep the old one.

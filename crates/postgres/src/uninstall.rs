@@ -57,7 +57,9 @@ fn list_own_names() -> Vec<String> {
     let sql = create_migration_sql(0, &create_push_sql(&catalog));
     let sql = sql.replace("RENAME TO ", "muster.");
     let names = sql.split("muster.").skip(1).filter_map(|rest| {
-        rest.split(|own: char| !own.is_ascii_alphanumeric() && own != '_').next().map(str::to_owned)
+        rest.split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
+            .next()
+            .map(str::to_owned)
     });
     Vec::from_iter(BTreeSet::from_iter(names))
 }

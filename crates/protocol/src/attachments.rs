@@ -181,7 +181,8 @@ impl Outline {
     pub fn is_consistent(&self) -> bool {
         self.size <= ATTACHMENT_SIZE_MAX
             && self.digests.len() == count_chunks(self.size) as usize
-            && Preimage::from_digests(&self.digests).is_none_or(|own| own.get_hash() == self.hash)
+            && Preimage::from_digests(&self.digests)
+                .is_none_or(|candidate| candidate.get_hash() == self.hash)
     }
 
     /// Requires [`Self::is_consistent`].
@@ -201,7 +202,7 @@ mod tests {
     const CHUNK: usize = ATTACHMENT_CHUNK_SIZE;
 
     fn create_outline(content: &[u8]) -> Outline {
-        let digests = (0..).zip(content.chunks(CHUNK)).map(|(index, own)| hash_chunk(index, own));
+        let digests = (0..).zip(content.chunks(CHUNK)).map(|(index, item)| hash_chunk(index, item));
         let hash = AttachmentHash(blake3::hash(content).into());
         Outline { hash, size: content.len() as u64, digests: digests.collect() }
     }
@@ -227,7 +228,9 @@ mod tests {
         let content = create_content(3 * CHUNK + 7);
         let outline = create_outline(&content);
         assert!(outline.is_consistent());
-        assert!((0..).zip(content.chunks(CHUNK)).all(|(index, own)| outline.has_chunk(index, own)));
+        assert!(
+            (0..).zip(content.chunks(CHUNK)).all(|(index, item)| outline.has_chunk(index, item))
+        );
         assert!(!outline.has_chunk(1, &content[..CHUNK]));
         assert!(!outline.has_chunk(4, &[]));
         assert!(!Outline { digests: vec![[0; 32]; 4], ..outline.clone() }.is_consistent());
@@ -237,7 +240,7 @@ mod tests {
         let shorter = Outline { size: 2 * CHUNK as u64, digests, ..outline };
         assert!(shorter.is_consistent());
         assert!(
-            (0..2).zip(content.chunks(CHUNK)).all(|(index, own)| !shorter.has_chunk(index, own))
+            (0..2).zip(content.chunks(CHUNK)).all(|(index, item)| !shorter.has_chunk(index, item))
         );
     }
 }

@@ -43,11 +43,9 @@ pub(crate) fn serialize<S: Serializer>(
     updates: &[MembershipUpdate],
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(
-        updates
-            .iter()
-            .map(|own| (own.id, Change::from(&own.change), own.is_exhaustive, own.digest)),
-    )
+    serializer.collect_seq(updates.iter().map(|update| {
+        (update.id, Change::from(&update.change), update.is_exhaustive, update.digest)
+    }))
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(

@@ -41,7 +41,7 @@ impl Dependency {
     pub fn from_shown_rows(index: u32, rows: &[ShownRow]) -> Vec<Self> {
         let bytes = postcard::to_allocvec(rows).ok();
         let mut bytes = bytes
-            .filter(|own| !rows.is_empty() && own.len() <= SHOWN_ROWS_SIZE_MAX)
+            .filter(|byte| !rows.is_empty() && byte.len() <= SHOWN_ROWS_SIZE_MAX)
             .unwrap_or_default();
         bytes.resize(bytes.len().next_multiple_of(16), 0);
         let create_part = |chunk: &[u8; 16]| {

@@ -221,7 +221,7 @@ async fn is_equal(
     let mut is_equal = true;
     // An entry's fields precede its witness lists and its ranks.
     let compare_row =
-        |fields: &[u8]| is_equal &= entries.next().is_some_and(|own| own.starts_with(fields));
+        |fields: &[u8]| is_equal &= entries.next().is_some_and(|entry| entry.starts_with(fields));
     run_query_plan(client, plan, parameters, Some(row_limit), compare_row).await?;
     Ok(is_equal && entries.next().is_none())
 }

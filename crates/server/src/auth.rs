@@ -117,7 +117,8 @@ impl Verifier {
             match jsonwebtoken::decode::<Box<RawValue>>(text, &key.decoding_key, &validation) {
                 Ok(data) => {
                     return Some(
-                        create_token(&data.claims, key).and_then(|own| self.check_audience(own)),
+                        create_token(&data.claims, key)
+                            .and_then(|token| self.check_audience(token)),
                     );
                 }
                 Err(error) if ids.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
@@ -131,8 +132,10 @@ impl Verifier {
         let name = self.config.audience_claim.as_deref().unwrap_or("aud");
         let audience = &self.config.audience;
         match token.claims.get(name) {
-            Some(Value::String(own)) if own == audience => Ok(token),
-            Some(Value::Array(all)) if all.iter().any(|own| own == audience) => Ok(token),
+            Some(Value::String(string)) if string == audience => Ok(token),
+            Some(Value::Array(all)) if all.iter().any(|candidate| candidate == audience) => {
+                Ok(token)
+            }
             _ => Err(refuse_token(format_args!("its {name} claim is not {audience:?}"))),
         }
     }

@@ -55,10 +55,10 @@ impl RecordedClaimList {
     /// Those that overlap `request`.
     pub fn list_ranges(&self, request: &Push) -> Vec<RecordedClaims> {
         let end = request.first_sequence + request.mutations.len() as u64;
-        let ranges = self.ranges.iter().filter(|own| {
-            own.stream_id == request.stream_id
-                && own.first_sequence < end
-                && own.last_sequence >= request.first_sequence
+        let ranges = self.ranges.iter().filter(|range| {
+            range.stream_id == request.stream_id
+                && range.first_sequence < end
+                && range.last_sequence >= request.first_sequence
         });
         ranges.cloned().collect()
     }
@@ -72,22 +72,27 @@ pub(crate) async fn check_changed_claims(
     ranges: Vec<RecordedClaims>,
     request: &mut PushRequest,
 ) -> Result<(), ServerError> {
-    if ranges.is_empty() && request.conditions.values().all(|own| own.recorded_parameters.is_none())
+    if ranges.is_empty()
+        && request.conditions.values().all(|condition| condition.recorded_parameters.is_none())
     {
         return Ok(());
     }
     let (token, mut known_sets) =
         (session.token.load_full(), load_claim_sets(node, session).await?);
-    for text in ranges.iter().flat_map(|own| &own.token) {
+    for text in ranges.iter().flat_map(|range| &range.token) {
         // It may have expired.
-        let earlier =
-            node.verifier.verify_token(text).await.ok().filter(|own| own.subject == token.subject);
-        known_sets.extend(earlier.map(|own| own.claims));
+        let earlier = node
+            .verifier
+            .verify_token(text)
+            .await
+            .ok()
+            .filter(|candidate| candidate.subject == token.subject);
+        known_sets.extend(earlier.map(|earlier| earlier.claims));
     }
-    let parse_range = |own: &RecordedClaims| {
+    let parse_range = |claims: &RecordedClaims| {
         Some((
-            own.first_sequence..=own.last_sequence,
-            muster_plan::parse_claims(own.claims.as_bytes()).ok()?,
+            claims.first_sequence..=claims.last_sequence,
+            muster_plan::parse_claims(claims.claims.as_bytes()).ok()?,
         ))
     };
     let ranges = Vec::from_iter(ranges.iter().filter_map(parse_range));
@@ -96,12 +101,14 @@ pub(crate) async fn check_changed_claims(
     for (index, mutation) in request.mutations.iter_mut().enumerate() {
         let Mutation::Run { plan, parameters } = &*mutation else { continue };
         let sequence = request.first_sequence + index as u64;
-        let recorded_parameters =
-            request.conditions.get(&index).and_then(|own| own.recorded_parameters.as_ref());
+        let recorded_parameters = request
+            .conditions
+            .get(&index)
+            .and_then(|condition| condition.recorded_parameters.as_ref());
         let own_parameters = recorded_parameters.unwrap_or(parameters);
         let has_parameters = |claims: &JsonObject| {
             let mut values = plan.parameters.iter().zip(own_parameters);
-            values.all(|(own, value)| !own.is_claim || is_same_claim(own, value, claims))
+            values.all(|(item, value)| !item.is_claim || is_same_claim(item, value, claims))
         };
         let proof = find_receipt(push, sequence).and_then(|receipt| {
             let verify_receipt =
@@ -115,20 +122,23 @@ pub(crate) async fn check_changed_claims(
         let recorded = recorded.map(|(_, claims)| claims);
         let config = &node.config.auth;
         let encode_claims = |claims: &JsonObject| {
-            let issued = token.claims.clone().into_iter().filter(|own| is_issuance_claim(&own.0));
-            let claims = claims.clone().into_iter().filter(|own| !is_issuance_claim(&own.0));
+            let issued =
+                token.claims.clone().into_iter().filter(|claim| is_issuance_claim(&claim.0));
+            let claims = claims.clone().into_iter().filter(|claim| !is_issuance_claim(&claim.0));
             encode_database_claims(config, claims.chain(issued).collect())
         };
         if let Some(claims) = recorded
-            && proof
-                .is_some_and(|own| own.has_claim_set(claims) && !own.has_claim_set(&token.claims))
+            && proof.is_some_and(|proof| {
+                proof.has_claim_set(claims) && !proof.has_claim_set(&token.claims)
+            })
             && recorded_parameters.is_none()
             && has_parameters(claims)
         {
             request.conditions.entry(index).or_default().first_claims = Some(encode_claims(claims));
             continue;
         }
-        let changed = recorded.filter(|own| !has_same_database_claims(config, own, &token.claims));
+        let changed =
+            recorded.filter(|recorded| !has_same_database_claims(config, recorded, &token.claims));
         // A trial needs proof, because its result tells what its claims can see.
         if recorded_parameters.is_some() && !known_sets.iter().any(has_parameters) {
             let reason = "the claims have changed since the write was made, and no node has seen the earlier ones";
@@ -156,6 +166,6 @@ fn is_issuance_claim(name: &str) -> bool {
 
 fn has_same_database_claims(config: &AuthConfig, left: &JsonObject, right: &JsonObject) -> bool {
     let names = left.keys().chain(right.keys());
-    let mut names = names.filter(|own| !is_issuance_claim(own) && config.is_database_claim(own));
+    let mut names = names.filter(|name| !is_issuance_claim(name) && config.is_database_claim(name));
     names.all(|name| left.get(name) == right.get(name))
 }

@@ -46,7 +46,7 @@ pub(crate) async fn load_claim_sets(
     let rows =
         node.control.query(LOAD_SQL, &[(&&*subject, Type::TEXT), (&device_id, Type::UUID)]).await?;
     let texts = rows.iter().map(|row| row.get::<_, &str>(0));
-    Ok(texts.filter_map(|own| muster_plan::parse_claims(own.as_bytes()).ok()).collect())
+    Ok(texts.filter_map(|text| muster_plan::parse_claims(text.as_bytes()).ok()).collect())
 }
 
 /// Does not delay the connection. Without the record, a later change of the claims rejects more writes.
@@ -83,7 +83,7 @@ pub(crate) async fn load_decision_claims(
     let mut times_us = Vec::new();
     for message in messages {
         let ServerMessage::Checkpoint(checkpoint) = message.get_header() else { continue };
-        times_us.extend(checkpoint.receipts.iter().map(|own| own.decided_at_us).filter(
+        times_us.extend(checkpoint.receipts.iter().map(|receipt| receipt.decided_at_us).filter(
             |&time_us| {
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 time_us < now.saturating_sub(session.opened_at.elapsed()).as_micros() as i64

@@ -33,7 +33,7 @@ pub(crate) fn apply_claims(
 ) -> (Mutation, Option<Vec<Value>>) {
     let Mutation::Run { plan, parameters: recorded } = &mutation else { return (mutation, None) };
     let claims =
-        || plan.parameters.iter().zip(recorded).enumerate().filter(|(_, (own, _))| own.is_claim);
+        || plan.parameters.iter().zip(recorded).enumerate().filter(|(_, (item, _))| item.is_claim);
     let changes =
         claims().filter(|(_, (claim, value))| !is_same_claim(claim, value, &token.claims));
     let changes =
@@ -65,6 +65,6 @@ pub(crate) fn apply_claims(
 pub(crate) fn is_same_claim(claim: &Parameter, value: &Value, claims: &JsonObject) -> bool {
     let encode = |value: &Value| encode_row(std::slice::from_ref(value));
     let own =
-        claims.get(&*claim.name).and_then(|own| Value::from_json(&claim.value_type, own).ok());
-    own.is_some_and(|own| encode(&own) == encode(value))
+        claims.get(&*claim.name).and_then(|item| Value::from_json(&claim.value_type, item).ok());
+    own.is_some_and(|candidate| encode(&candidate) == encode(value))
 }

@@ -92,7 +92,9 @@ pub struct AuthConfig {
 
 impl AuthConfig {
     pub(crate) fn is_database_claim(&self, name: &str) -> bool {
-        self.database_claims.as_ref().is_none_or(|names| names.iter().any(|own| own == name))
+        self.database_claims
+            .as_ref()
+            .is_none_or(|names| names.iter().any(|candidate| candidate == name))
     }
 
     pub(crate) fn get_default_jwks_refresh_s() -> u64 {

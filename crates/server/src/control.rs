@@ -139,8 +139,9 @@ impl ControlConnection {
             Target::Url(url) => url.clone(),
             Target::Followed(database) => database.get_primary_address(),
         };
-        if let Some((_, session)) =
-            cached.as_ref().filter(|(own, session)| *own == address && !session.client.is_closed())
+        if let Some((_, session)) = cached
+            .as_ref()
+            .filter(|(candidate, session)| *candidate == address && !session.client.is_closed())
         {
             return Ok(session.clone());
         }

@@ -73,7 +73,10 @@ pub(crate) fn list_arguments<'a>(
     query: &str,
 ) -> BTreeMap<&'a Name, &'a Type> {
     let parameters = catalog.iter_parts(query).flat_map(|plan| &plan.parameters);
-    parameters.filter(|own| !own.is_claim).map(|own| (&own.name, &own.value_type)).collect()
+    parameters
+        .filter(|parameter| !parameter.is_claim)
+        .map(|parameter| (&parameter.name, &parameter.value_type))
+        .collect()
 }
 
 impl Definitions {
@@ -107,7 +110,7 @@ impl Definitions {
         let columns = catalogs.iter().flat_map(|catalog| catalog.attachment_columns.clone());
         definitions.attachment_columns =
             Vec::from_iter(std::collections::BTreeSet::from_iter(columns));
-        let entries = active.iter().map(|&own| (own.id, (own.clone(), OnceLock::new())));
+        let entries = active.iter().map(|&item| (item.id, (item.clone(), OnceLock::new())));
         definitions.catalogs = entries.collect();
         definitions.newest_catalog_id = active.last().map(|catalog| catalog.id);
         definitions
@@ -172,8 +175,11 @@ impl Definitions {
     pub fn repairs_claims(&self, id: DefinitionId, token: &Token) -> bool {
         let Some((old, new)) = self.get_catalog_change(id) else { return false };
         let has_claims = |plan: &Arc<QueryPlan>| {
-            let mut claims =
-                plan.parameters.iter().filter(|own| own.is_claim).map(std::slice::from_ref);
+            let mut claims = plan
+                .parameters
+                .iter()
+                .filter(|parameter| parameter.is_claim)
+                .map(std::slice::from_ref);
             claims.all(|claim| bind_parameters(claim, Vec::new(), &token.claims).is_ok())
         };
         let failed = old.queries.iter().filter(|plan| !has_claims(plan));
@@ -185,7 +191,7 @@ impl Definitions {
     /// Whether a query of `plan_ids` has other arguments in the newest catalog than in catalog `id`.
     pub fn changes_arguments(&self, id: DefinitionId, plan_ids: &[DefinitionId]) -> bool {
         let Some((old, new)) = self.get_catalog_change(id) else { return false };
-        let plans = plan_ids.iter().filter_map(|own| self.queries.get(own));
+        let plans = plan_ids.iter().filter_map(|plan_id| self.queries.get(plan_id));
         plans.map(|plan| plan.get_definition_name()).any(|name| {
             old.has_query(name)
                 && new.has_query(name)
@@ -195,7 +201,8 @@ impl Definitions {
 
     /// Catalog `id` and the newest one, if they differ and `id` is not retired.
     fn get_catalog_change(&self, id: DefinitionId) -> Option<(&Catalog, &Catalog)> {
-        let newest_id = self.newest_catalog_id.filter(|own| *own != id)?;
+        let newest_id =
+            self.newest_catalog_id.filter(|newest_catalog_id| *newest_catalog_id != id)?;
         Some((&self.catalogs.get(&id)?.0, &self.catalogs.get(&newest_id)?.0))
     }
 
@@ -279,7 +286,7 @@ impl Definitions {
         let plan = match self.mutations.get(&id) {
             Some(plan) => plan.clone(),
             None => {
-                let call_ids = decode_row(encoded).ok().and_then(|own| decode_call_ids(id, &own));
+                let call_ids = decode_row(encoded).ok().and_then(|row| decode_call_ids(id, &row));
                 let calls = (call_ids.ok_or(CallError::Missing(id))?.into_iter())
                     .map(|id| self.mutations.get(&id).cloned().ok_or(CallError::Missing(id)))
                     .collect::<Result<Vec<_>, _>>()?;

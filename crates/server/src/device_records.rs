@@ -67,7 +67,8 @@ impl DeviceActivity {
                 ClientMessage::Push(push) => {
                     let end = push.first_sequence.saturating_add(push.mutations.len() as u64);
                     let earlier = self.pushed.filter(|(id, _)| *id == push.stream_id);
-                    let sequence = earlier.map_or(0, |own| own.1).max(end.saturating_sub(1));
+                    let sequence =
+                        earlier.map_or(0, |earlier| earlier.1).max(end.saturating_sub(1));
                     self.pushed = Some((push.stream_id, sequence));
                 }
                 _ => {}
@@ -108,7 +109,7 @@ fn create_record(session: &Session, is_connected: bool, age_max: Duration) -> Op
     }
     activity.recorded_at = Some(now);
     let mut last_sequences = BTreeMap::new();
-    let streams = session.streams.iter().map(|own| (own.stream_id, own.last_sequence));
+    let streams = session.streams.iter().map(|stream| (stream.stream_id, stream.last_sequence));
     for (id, sequence) in streams.chain(activity.pushed) {
         let last = last_sequences.entry(Uuid::from_bytes(id.0)).or_default();
         *last = sequence.max(*last);
@@ -144,8 +145,9 @@ pub(crate) async fn record_devices(node: &Node, age_max: Duration) -> Result<(),
     let stream_lag_ms = node.database.get_statistics().stream_lag.as_millis() as u64;
     let sessions = node.sessions.list_sessions();
     let open = sessions.iter().filter_map(|session| create_record(session, true, age_max));
-    let open =
-        Vec::from_iter(open.map(|own| DeviceRecord { lag_ms: own.lag_ms + stream_lag_ms, ..own }));
+    let open = Vec::from_iter(
+        open.map(|open| DeviceRecord { lag_ms: open.lag_ms + stream_lag_ms, ..open }),
+    );
     for batch in open.chunks(BATCH_SIZE_MAX) {
         write_records(node, batch).await?;
     }

@@ -68,9 +68,9 @@ pub(crate) async fn load_effects(
     let mut receipts = Vec::new();
     for message in messages {
         let ServerMessage::Checkpoint(checkpoint) = message.get_header() else { continue };
-        receipts.extend(checkpoint.receipts.iter().filter(|own| {
+        receipts.extend(checkpoint.receipts.iter().filter(|receipt| {
             has_pushed
-                || session.is_backlog(own.stream_id, own.first_sequence)
+                || session.is_backlog(receipt.stream_id, receipt.first_sequence)
                     && node.definitions.load().has_recorded_effects
         }));
     }
@@ -80,7 +80,8 @@ pub(crate) async fn load_effects(
     for _ in 0..ATTEMPT_COUNT_MAX {
         match Box::pin(read_effects(node, session, &receipts)).await {
             Ok(Some(effects)) => {
-                let keys = receipts.iter().map(|own| (own.stream_id.0, own.first_sequence));
+                let keys =
+                    receipts.iter().map(|receipt| (receipt.stream_id.0, receipt.first_sequence));
                 lock(&session.effects.loaded).extend(keys.zip(effects));
                 return Ok(());
             }
@@ -106,9 +107,10 @@ async fn read_effects(
         ORDER BY number";
     let subject = session.token.load().subject.to_string();
     let device_id = Uuid::from_bytes(session.device_id.0);
-    let ids = Vec::from_iter(receipts.iter().map(|own| Uuid::from_bytes(own.stream_id.0)));
-    let firsts = Vec::from_iter(receipts.iter().map(|own| own.first_sequence.cast_signed()));
-    let lasts = Vec::from_iter(receipts.iter().map(|own| own.last_sequence.cast_signed()));
+    let ids = Vec::from_iter(receipts.iter().map(|receipt| Uuid::from_bytes(receipt.stream_id.0)));
+    let firsts =
+        Vec::from_iter(receipts.iter().map(|receipt| receipt.first_sequence.cast_signed()));
+    let lasts = Vec::from_iter(receipts.iter().map(|receipt| receipt.last_sequence.cast_signed()));
     let parameters = [
         (&subject as _, Type::TEXT),
         (&device_id as _, Type::UUID),
@@ -138,7 +140,7 @@ mod tests {
         let effects = Effects::from_iter((1..=250).map(|number| (2 * number, number.into())));
         let parts = split_receipt(receipt, effects).into_iter();
         let parts =
-            parts.map(|(own, effects)| (own.first_sequence, own.last_sequence, effects.len()));
+            parts.map(|(item, effects)| (item.first_sequence, item.last_sequence, effects.len()));
         assert_eq!(Vec::from_iter(parts), [(1, 201, 100), (202, 401, 100), (402, 600, 50)]);
     }
 }

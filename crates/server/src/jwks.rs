@@ -116,7 +116,8 @@ fn parse_key(mut value: serde_json::Value) -> Option<Arc<VerificationKey>> {
     let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
     let common = &jwk.common;
     let mut algorithms = list_algorithms(&jwk.algorithm, decoding_key.kind()).to_vec();
-    algorithms.retain(|&own| common.key_algorithm.is_none_or(|named| named == own.into()));
+    algorithms
+        .retain(|&algorithm| common.key_algorithm.is_none_or(|named| named == algorithm.into()));
     let is_usable = !algorithms.is_empty()
         && common.public_key_use.as_ref().is_none_or(|usage| *usage == PublicKeyUse::Signature)
         && common.key_operations.as_ref().is_none_or(|all| all.contains(&KeyOperations::Verify));
@@ -138,10 +139,10 @@ fn list_algorithms(
         {
             AlgorithmFamily::Rsa.algorithms()
         }
-        (Ecdsa(own), _) if own.curve == EllipticCurve::P256 => &[Algorithm::ES256],
-        (Ecdsa(own), _) if own.curve == EllipticCurve::P384 => &[Algorithm::ES384],
-        (OctetKeyPair(own), DecodingKeyKind::SecretOrDer(bytes))
-            if own.curve == EllipticCurve::Ed25519 && bytes.len() == 32 =>
+        (Ecdsa(ecdsa), _) if ecdsa.curve == EllipticCurve::P256 => &[Algorithm::ES256],
+        (Ecdsa(ecdsa), _) if ecdsa.curve == EllipticCurve::P384 => &[Algorithm::ES384],
+        (OctetKeyPair(pair), DecodingKeyKind::SecretOrDer(bytes))
+            if pair.curve == EllipticCurve::Ed25519 && bytes.len() == 32 =>
         {
             &[Algorithm::EdDSA]
         }

@@ -34,13 +34,16 @@ pub(crate) fn bind_push(
     let (mut verified_receipt, mut proven, mut is_foreign) = (None, None, false);
     let backlog_state = find_backlog_state(session, push);
     let positions = push.dependencies.iter();
-    let positions =
-        BTreeMap::from_iter(positions.filter_map(|own| Some((own.index, own.get_position()?))));
+    let positions = BTreeMap::from_iter(
+        positions.filter_map(|position| Some((position.index, position.get_position()?))),
+    );
     let is_earlier_epoch = |epoch| {
         epoch != push.epoch
             && !node.shards.as_ref().is_some_and(|shards| shards.is_foreign_epoch(epoch))
     };
-    let last_older = positions.iter().rfind(|(_, own)| own.lsn != 0 && is_earlier_epoch(own.epoch));
+    let last_older = positions
+        .iter()
+        .rfind(|(_, candidate)| candidate.lsn != 0 && is_earlier_epoch(candidate.epoch));
     for (index, pushed) in push.mutations.iter().enumerate() {
         let bound = match pushed {
             PushedMutation::Tombstone if push.replay.is_some() => Ok(Mutation::Reject {
@@ -69,19 +72,22 @@ pub(crate) fn bind_push(
         // A proof is as large as the effects of all its mutations, so it is verified once.
         if receipt.map(std::ptr::from_ref) != verified_receipt.map(std::ptr::from_ref) {
             verified_receipt = receipt;
-            proven = receipt
-                .and_then(|own| receipt_key.verify_receipt(own, &token.subject, session.device_id));
+            proven = receipt.and_then(|receipt| {
+                receipt_key.verify_receipt(receipt, &token.subject, session.device_id)
+            });
             is_foreign = (receipt.filter(|_| proven.is_none()).zip(node.shards.as_ref()))
-                .is_some_and(|(own, shards)| {
-                    shards.is_foreign_receipt(own, &token.subject, session.device_id)
+                .is_some_and(|(item, shards)| {
+                    shards.is_foreign_receipt(item, &token.subject, session.device_id)
                 });
         }
         let mutation = if is_foreign { reject_foreign_replay(mutation) } else { mutation };
         let (mutation, recorded_parameters) = apply_claims(mutation, &token, proven.as_ref());
         let effect = match &mutation {
             Mutation::Run { plan, .. } if has_recorded_effect(plan) && push.replay.is_some() => {
-                let effects = proven.as_mut().map(|own| &mut own.effects);
-                Some(EffectCheck::Compare(effects.and_then(|own| own.remove(&cursor.sequence))))
+                let effects = proven.as_mut().map(|proven| &mut proven.effects);
+                Some(EffectCheck::Compare(
+                    effects.and_then(|effects| effects.remove(&cursor.sequence)),
+                ))
             }
             Mutation::Run { plan, .. } if has_recorded_effect(plan) => {
                 session.effects.has_pushed.store(true, Ordering::Relaxed);
@@ -136,11 +142,9 @@ pub(crate) fn bind_push(
             );
         }
     }
-    for dependency in push
-        .dependencies
-        .iter()
-        .filter(|own| (own.index as usize) < mutations.len() && own.names_mutation())
-    {
+    for dependency in push.dependencies.iter().filter(|dependency| {
+        (dependency.index as usize) < mutations.len() && dependency.names_mutation()
+    }) {
         conditions
             .entry(dependency.index as usize)
             .or_default()
@@ -169,7 +173,7 @@ pub(crate) fn bind_push(
     });
     // The declaration of any shard is enough for a replay that only reports the losses.
     let lost_after_us = lost_after_us.filter(|&time_us| {
-        mutations.iter().any(|own| matches!(own, Mutation::Run { .. }))
+        mutations.iter().any(|mutation| matches!(mutation, Mutation::Run { .. }))
             || !node.shards.as_ref().is_some_and(|shards| shards.has_other_restore_after(time_us))
     });
     let is_backlog = session.is_backlog(push.stream_id, push.first_sequence);
@@ -185,7 +189,7 @@ pub(crate) fn bind_push(
         mutations,
         conditions,
         bases: Dependency::iter_bases(&push.dependencies, push.epoch)
-            .map(|(index, own)| (index as usize, own))
+            .map(|(index, item)| (index as usize, item))
             .collect(),
         lost_after_us,
         is_isolated: lock(&session.blocked_write).is_some(),
@@ -204,8 +208,8 @@ fn find_backlog_state(session: &Session, push: &Push) -> Option<KnownState> {
         return None;
     }
     let epoch = session.known_epoch.get();
-    let time = session.lost_after_us.get().map(|&own| KnownState::Time(own));
-    time.or(epoch.map(|&own| KnownState::Epoch(own)))
+    let time = session.lost_after_us.get().map(|&item| KnownState::Time(item));
+    time.or(epoch.map(|&epoch| KnownState::Epoch(epoch)))
 }
 
 /// The SDK of 5416902 has saved only the `real` of an argument that a `numeric` column needs whole.
@@ -240,7 +244,8 @@ fn reject_foreign_replay(mutation: Mutation) -> Mutation {
 /// A device sends the receipts in order. A mutation whose receipt is out of order counts as having none.
 pub(crate) fn find_receipt(push: &Push, sequence: u64) -> Option<&Receipt> {
     let receipts = &push.replay.as_ref()?.receipts;
-    let receipt = receipts.get(receipts.partition_point(|own| own.last_sequence < sequence))?;
+    let receipt =
+        receipts.get(receipts.partition_point(|receipt| receipt.last_sequence < sequence))?;
     let sequences = receipt.first_sequence..=receipt.last_sequence;
     (receipt.stream_id == push.stream_id && sequences.contains(&sequence)).then_some(receipt)
 }

@@ -72,7 +72,7 @@ impl ReceiptKey {
     ) -> Option<ProvenClaims<'a>> {
         let (signature, digests) = receipt.proof.split_first_chunk::<{ blake3::OUT_LEN }>()?;
         let separator_index =
-            digests.as_chunks().0.iter().position(|own| *own == EFFECTS_SEPARATOR);
+            digests.as_chunks().0.iter().position(|candidate| *candidate == EFFECTS_SEPARATOR);
         let digests_size = separator_index.map_or(digests.len(), |index| index * DIGEST_SIZE);
         let (mut content, effects_start) = (digests.to_vec(), digests_size + DIGEST_SIZE);
         self.apply_keystream(signature, content.get_mut(effects_start..).unwrap_or_default());

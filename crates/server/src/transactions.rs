@@ -26,7 +26,7 @@ impl TransactionPlans {
         let plan = Arc::new(MutationPlan::create_transaction(calls)?);
         let mut plans = lock(&self.0);
         if plans.len() == plans.capacity() {
-            plans.retain(|_, own| own.strong_count() > 0);
+            plans.retain(|_, plan| plan.strong_count() > 0);
         }
         plans.insert(ids, Arc::downgrade(&plan));
         Ok(plan)

@@ -174,7 +174,8 @@ impl SetStore {
     pub fn complete_download(&self, set: &SetId, mut pause: impl FnMut()) -> Result<(), SetError> {
         let Some(stored) = self.get_set(set) else { return Ok(()) };
         let pack = stored.content.lock().pack.clone();
-        let Some(download) = pack.download.as_ref().filter(|own| !own.is_complete()) else {
+        let Some(download) = pack.download.as_ref().filter(|download| !download.is_complete())
+        else {
             return Ok(());
         };
         let fetch_part = |chunks| download.fetch_chunks(&pack, chunks).map(|()| pause());
@@ -262,7 +263,9 @@ impl SetStore {
 
     /// Loads can be faster than the maintenance, so above the memory budget each cuts its own log.
     pub(crate) fn insert_set(&self, set: &SetId, stored: Arc<StoredSet>) {
-        if let Some(Err(error)) = self.get_log_share().map(|own| self.maintain_log(&stored, own)) {
+        if let Some(Err(error)) =
+            self.get_log_share().map(|log_share| self.maintain_log(&stored, log_share))
+        {
             tracing::warn!(%error, "cannot compact a large set");
         }
         stored.content.lock().used_at = Instant::now();
@@ -378,7 +381,7 @@ pub fn get_storage_id(
     SetQuery { id: SetId(definition, parameters), plan, .. }: &SetQuery,
 ) -> [u8; 16] {
     let secret =
-        plan.hashing.as_ref().and_then(|hashing| hashing.secret).map_or([0; 32], |own| own.0);
+        plan.hashing.as_ref().and_then(|hashing| hashing.secret).map_or([0; 32], |item| item.0);
     hash_content(&[&FORMAT_VERSION.to_le_bytes()[..], &secret, &definition.0, parameters].concat())
 }
 

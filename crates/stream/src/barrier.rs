@@ -54,7 +54,7 @@ impl Barriers {
     }
 
     pub fn release(&mut self, number: u64) {
-        while let Some((_, time)) = self.unreleased.pop_front_if(|(own, _)| *own <= number) {
+        while let Some((_, time)) = self.unreleased.pop_front_if(|(item, _)| *item <= number) {
             self.released += 1;
             self.released_time = time;
         }

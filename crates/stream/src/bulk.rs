@@ -129,7 +129,7 @@ impl RowSummary {
         for column in &mut self.columns {
             column.sort_hashes();
             output.put_u8(column.is_updated.into());
-            output.put_u32(column.hashes.as_ref().map_or(UNTRACKED, |own| own.len() as u32));
+            output.put_u32(column.hashes.as_ref().map_or(UNTRACKED, |hashes| hashes.len() as u32));
             column.hashes.iter().flatten().for_each(|&hash| output.put_u32(hash));
         }
     }
@@ -143,8 +143,9 @@ impl RowSummary {
                 UNTRACKED => None,
                 count => Some((0..count).map(|_| bytes.try_get_u32().ok()).collect::<Option<_>>()?),
             };
-            let sorted_count =
-                hashes.as_ref().map_or(Some(0), |own| own.is_sorted().then_some(own.len()))?;
+            let sorted_count = hashes
+                .as_ref()
+                .map_or(Some(0), |hashes| hashes.is_sorted().then_some(hashes.len()))?;
             columns.push(ColumnSummary { is_updated: is_updated != 0, hashes, sorted_count });
         }
         Some(Self { has_insertion_or_deletion, columns })

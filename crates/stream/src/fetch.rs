@@ -28,7 +28,7 @@ pub struct FetchRequest {
 /// What a fetch may take of the node.
 #[derive(Clone, Copy, Debug)]
 pub struct FetchLimits {
-    pub lane: Lane,
+    pub scheduling_class: SchedulingClass,
     /// Whether a connected device's results are stale until the fetch ends.
     pub is_foreground: bool,
     /// A larger result is abandoned with [`FetchError::TooLarge`].
@@ -37,7 +37,11 @@ pub struct FetchLimits {
 
 impl Default for FetchLimits {
     fn default() -> Self {
-        Self { lane: Lane::Single, is_foreground: true, byte_count_max: usize::MAX }
+        Self {
+            scheduling_class: SchedulingClass::Single,
+            is_foreground: true,
+            byte_count_max: usize::MAX,
+        }
     }
 }
 
@@ -84,7 +88,7 @@ pub enum FetchError {
     /// The schema has changed so that the plan needs an adapted one, which devices get shortly.
     #[error("the plan predates a change of the schema")]
     Outdated,
-    /// The engine retries each view on its own, in the next [`Lane`].
+    /// The engine retries each view on its own, in the next [`SchedulingClass`].
     #[error("the statement was slow, and gave up its connection")]
     Preempted,
     #[error("the result exceeds the byte limit of its fetch")]
@@ -96,10 +100,10 @@ pub type Owner = Arc<str>;
 
 /// How a statement shares the connections of its pool with the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum SchedulingClass {
     /// It serves several views or devices, so it is preempted as soon as it is slow.
     Shared,
-    /// It serves one, and continues in the slow lane if that has room.
+    /// It serves one, and continues in the slow scheduling class if that has room.
     Single,
     /// Like `Single`, after a failure. These wait for a share of the connections.
     Retry,
@@ -107,7 +111,7 @@ pub enum Lane {
     Slow,
 }
 
-impl Lane {
+impl SchedulingClass {
     pub fn get_retry_count_max(connection_count: usize) -> usize {
         (connection_count / 2).max(1)
     }

@@ -55,7 +55,7 @@ pub fn sort_by_content(change: &mut MembershipChange) {
 }
 
 fn is_key_column(plan: &QueryPlan, expr: &Expr) -> bool {
-    matches!(expr, Expr::Column(own) if plan.sources[own.source].table.key.contains(&own.column))
+    matches!(expr, Expr::Column(column) if plan.sources[column.source].table.key.contains(&column.column))
 }
 
 fn extend_input<'a>(
@@ -90,7 +90,7 @@ impl EntryHasher<'_> {
     fn hash_witness_lists(&self, owner: Option<usize>, lists: &mut [Value], prefix: &[u8]) {
         let subqueries = self.plan.sources.iter().enumerate().filter(|(index, source)| {
             let parent = source.link.as_ref().map(|link| link.parent);
-            self.is_subquery(*index) && parent.filter(|&own| self.is_subquery(own)) == owner
+            self.is_subquery(*index) && parent.filter(|&parent| self.is_subquery(parent)) == owner
         });
         for ((source, _), list) in subqueries.zip(lists) {
             let Value::Array(witnesses) = &*list else { continue };
@@ -99,8 +99,9 @@ impl EntryHasher<'_> {
                 .collect();
             witnesses.sort_by_cached_key(|witness| encode_row(witness));
             witnesses.dedup();
-            *list =
-                Value::Array(witnesses.into_iter().map(|own| Value::Array(own.into())).collect());
+            *list = Value::Array(
+                witnesses.into_iter().map(|witness| Value::Array(witness.into())).collect(),
+            );
         }
     }
 

@@ -4,8 +4,8 @@
 //! server remembers. So the handshakes are ordinary ones, and the key of the early data comes from
 //! a [`Ticket`] and the ClientHello. `docs/contributing/transports.md` describes the construction.
 
+mod early_data_filter;
 mod framing;
-mod gate;
 pub mod quic;
 mod ticket;
 pub mod tls;
@@ -13,8 +13,8 @@ pub mod tls;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+pub use early_data_filter::{EarlyDataFilter, ReplayRegister};
 pub use framing::{append_frame, read_frame};
-pub use gate::{EarlyDataGate, ReplayRegister};
 use rustls::ServerConfig;
 pub use ticket::Ticket;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -31,18 +31,22 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 /// What a node needs to accept both transports.
 pub struct NodeTls {
-    pub gate: EarlyDataGate,
+    pub early_data_filter: EarlyDataFilter,
     early_config: Arc<ServerConfig>,
     ordinary_config: Arc<ServerConfig>,
 }
 
 impl NodeTls {
-    pub fn new(mut config: ServerConfig, gate: EarlyDataGate) -> Self {
+    pub fn new(mut config: ServerConfig, early_data_filter: EarlyDataFilter) -> Self {
         let mut early_config = config.clone();
         early_config.alpn_protocols = vec![EARLY_PROTOCOL.into()];
         early_config.send_half_rtt_data = true;
         config.alpn_protocols = vec![NATIVE_PROTOCOL.into(), HTTP_PROTOCOL.into()];
-        Self { gate, early_config: early_config.into(), ordinary_config: config.into() }
+        Self {
+            early_data_filter,
+            early_config: early_config.into(),
+            ordinary_config: config.into(),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Gives PostgreSQL's answers to the views that asked.
 
 use muster_plan::Value;
-use muster_stream::{FetchError, Lane};
+use muster_stream::{FetchError, SchedulingClass};
 
 use crate::engine::Engine;
 use crate::error::ViewError;
@@ -28,8 +28,9 @@ impl Engine {
             }
             // One view's operands can fail or delay a statement that other views share.
             Err(FetchError::Query(_) | FetchError::Preempted) => {
-                let lane = if batch.len() == 1 { Lane::Slow } else { Lane::Retry };
-                let isolated = batch.into_iter().map(|own| Queued { lane, ..own });
+                let scheduling_class =
+                    if batch.len() == 1 { SchedulingClass::Slow } else { SchedulingClass::Retry };
+                let isolated = batch.into_iter().map(|item| Queued { scheduling_class, ..item });
                 registry.evaluations.queued.extend(isolated);
             }
             Err(_) => {

@@ -31,7 +31,8 @@ impl TransactionBuffer {
         if self.byte_count > byte_count_max {
             // Only a slow fetch needs the oldest. Dropping half makes this scan rare.
             for buffered in &mut self.transactions {
-                self.byte_count -= buffered.transaction.take().map_or(0, |own| own.size_bytes);
+                self.byte_count -=
+                    buffered.transaction.take().map_or(0, |transaction| transaction.size_bytes);
                 if self.byte_count <= byte_count_max / 2 {
                     break;
                 }

@@ -31,12 +31,15 @@ impl DelegatedParts {
     pub fn new(plan: &QueryPlan) -> Option<Arc<Self>> {
         let (mut operations, mut collations) = (Vec::new(), Vec::new());
         let ranked_values = plan.list_ranked_values();
-        for root in plan.iter_expressions().chain(ranked_values.iter().map(|own| &own.expr)) {
+        for root in plan
+            .iter_expressions()
+            .chain(ranked_values.iter().map(|ranked_value| &ranked_value.expr))
+        {
             root.visit(&mut |expr| {
                 let Some((mut operation, operands)) = expr.split_operation() else { return };
                 if let Operation::Evaluate { catches_errors, .. } = &mut operation {
                     let is_handler =
-                        |own: &Expr| own.catches_errors() && own.contains(|inner| inner == expr);
+                        |item: &Expr| item.catches_errors() && item.contains(|inner| inner == expr);
                     *catches_errors =
                         plan.fields.iter().any(|field| field.expr.contains(is_handler));
                 }
@@ -45,7 +48,7 @@ impl DelegatedParts {
         }
         let ranked_values: Vec<_> = (ranked_values.into_iter())
             .map(|value| {
-                let index = collations.iter().position(|own| *own == value.collation);
+                let index = collations.iter().position(|collation| *collation == value.collation);
                 let index = index.unwrap_or(collations.len());
                 collations.extend((index == collations.len()).then_some(value.collation));
                 (value.expr, index)
@@ -120,9 +123,9 @@ impl Delegation {
 
     /// The value of a delegated expression, or `Unknown` if PostgreSQL must be asked.
     pub fn evaluate(&self, expr: &Expr, scope: &impl Scope) -> Result<Value, EvaluationError> {
-        let index = self.parts.operations.iter().position(|(own, ..)| own == expr);
+        let index = self.parts.operations.iter().position(|(candidate, ..)| candidate == expr);
         let index = index.ok_or(EvaluationError::Unpredictable)?;
-        let operands = self.parts.operations[index].2.iter().map(|own| own.evaluate(scope));
+        let operands = self.parts.operations[index].2.iter().map(|item| item.evaluate(scope));
         let operands: Vec<Value> = operands.collect::<Result<_, _>>()?;
         match self.results[index].get(&operands) {
             Some(Value::Unknown) => return Err(EvaluationError::FAILED_OPERATION),
@@ -184,7 +187,7 @@ impl Delegation {
             }
         }
         let mut values = Vec::new();
-        append_ranks(&mut values, ranks.iter().map(|(own, text, rank)| (*own, &**text, *rank)));
+        append_ranks(&mut values, ranks.iter().map(|(item, text, rank)| (*item, &**text, *rank)));
         self.finish_evaluation(true).then_some(values)
     }
 
@@ -196,8 +199,9 @@ impl Delegation {
         output: &mut Vec<u8>,
     ) -> Result<(), EvaluationError> {
         encode_sort_key_with(order, entry, output, &|collation, text, output| {
-            let dictionary = self.dictionaries.iter().find(|own| own.collation == *collation);
-            match dictionary.and_then(|own| own.find_rank(text)) {
+            let dictionary =
+                self.dictionaries.iter().find(|dictionary| dictionary.collation == *collation);
+            match dictionary.and_then(|dictionary| dictionary.find_rank(text)) {
                 Some((rank, _)) => output.extend_from_slice(rank.as_bytes()),
                 None => collation.write_sort_key(text, output),
             }
@@ -282,7 +286,7 @@ impl Delegation {
         question: &Arc<Question>,
         results: &[Value],
     ) -> Result<(), ViewError> {
-        if self.question.take_if(|own| Arc::ptr_eq(own, question)).is_none() {
+        if self.question.take_if(|item| Arc::ptr_eq(item, question)).is_none() {
             return Ok(());
         }
         if let Operation::Rank(_) = *question.operation {

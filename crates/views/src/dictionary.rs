@@ -132,7 +132,7 @@ impl Dictionary {
             let classes: Vec<_> =
                 gap.chunk_by(|left, right| left.position == right.position).collect();
             let predicted: Vec<_> = classes.iter().map(|class| &class[0].predicted).collect();
-            let bounds = [self.sorted.last(), old.peek()].map(|own| own.map(|(rank, _)| rank));
+            let bounds = [self.sorted.last(), old.peek()].map(|item| item.map(|(rank, _)| rank));
             let ranks =
                 assign_ranks(&predicted, bounds).ok_or_else(|| self.create_order_error())?;
             for (class, rank) in classes.into_iter().zip(ranks) {

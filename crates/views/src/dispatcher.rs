@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_plan::{QualifiedName, QueryPlan};
-use muster_stream::{FetchLimits, FetchRequest, Lane, Owner, SliceRequest};
+use muster_stream::{FetchLimits, FetchRequest, Owner, SchedulingClass, SliceRequest};
 
 use crate::admission::QUEUEING_DELAY_MAX;
 use crate::encoder::{FetchEncoder, SliceEncoder};
@@ -18,7 +18,7 @@ use crate::retries::{BlockedTables, QueuedBatch, Requester, RetryQueue};
 use crate::scheduler::{Priority, QueuedSlice};
 use crate::slice::SliceState;
 
-const RETRY_LANES: [Lane; 2] = [Lane::Retry, Lane::Slow];
+const RETRY_CLASSES: [SchedulingClass; 2] = [SchedulingClass::Retry, SchedulingClass::Slow];
 /// An engine's hydrating fetches while the node's fill its connections. A further one would only wait
 /// for a connection, and its slices would miss a larger batch (journal/failure-at-peak.md).
 const OWN_HYDRATION_COUNT: usize = 2;
@@ -37,7 +37,7 @@ pub(crate) struct Dispatcher {
     /// A fetch that only takes a snapshot has no batch.
     in_flight: BTreeMap<u64, Option<RunningBatch>>,
     pub next_id: u64,
-    /// One for each of `RETRY_LANES`.
+    /// One for each of `RETRY_CLASSES`.
     retry_queues: [RetryQueue; 2],
     blocked_tables: BlockedTables,
 }
@@ -80,7 +80,7 @@ impl Dispatcher {
     pub fn count_slices_ahead(&self, priority: Priority, now: Duration) -> usize {
         let ahead = self.in_flight.values().flatten().filter(|running| {
             running.batch.key.priority <= priority
-                && !RETRY_LANES.contains(&running.batch.lane)
+                && !RETRY_CLASSES.contains(&running.batch.scheduling_class)
                 && now < running.started_at + QUEUEING_DELAY_MAX
         });
         ahead.map(|running| running.batch.slices.len()).sum()
@@ -93,14 +93,14 @@ impl Dispatcher {
 
     /// `None` if fetch `id` is not in flight.
     pub fn get_owner(&self, id: u64) -> Option<Owner> {
-        Some(self.in_flight.get(&id)?.as_ref().map(|own| own.owner.clone()).unwrap_or_default())
+        Some(self.in_flight.get(&id)?.as_ref().map(|item| item.owner.clone()).unwrap_or_default())
     }
 
     /// Forgets the slow fetches that no device waits for.
     pub fn drop_abandoned_fetches(&mut self, registry: &mut Registry) {
         self.in_flight.retain(|_, running| {
             let Some(RunningBatch { batch, started_at, .. }) = running else { return true };
-            if batch.lane == Lane::Shared
+            if batch.scheduling_class == SchedulingClass::Shared
                 || registry.now < *started_at + ABANDONED_STATEMENT_AGE_MIN
             {
                 return true;
@@ -134,42 +134,58 @@ impl Dispatcher {
         }
     }
 
-    /// Queues the slices of each view of `batch` on their own, in the lane after the batch's.
+    /// Queues the slices of each view of `batch` on their own, in the scheduling class after the batch's.
     pub fn isolate_views(&mut self, batch: QueuedBatch, registry: &mut Registry) {
-        let lane = if RETRY_LANES.contains(&batch.lane) { Lane::Slow } else { Lane::Retry };
+        let scheduling_class = if RETRY_CLASSES.contains(&batch.scheduling_class) {
+            SchedulingClass::Slow
+        } else {
+            SchedulingClass::Retry
+        };
         let mut slices_by_view = BTreeMap::<ViewId, Vec<_>>::new();
         for slice in batch.slices {
             slices_by_view.entry(slice.view).or_default().push(slice);
         }
         for slices in slices_by_view.into_values() {
-            self.queue_batch(QueuedBatch { key: batch.key, lane, slices }, registry);
+            self.queue_batch(QueuedBatch { key: batch.key, scheduling_class, slices }, registry);
         }
     }
 
     fn queue_batch(&mut self, batch: QueuedBatch, registry: &mut Registry) {
-        match RETRY_LANES.iter().position(|lane| *lane == batch.lane) {
+        match RETRY_CLASSES
+            .iter()
+            .position(|scheduling_class| *scheduling_class == batch.scheduling_class)
+        {
             Some(index) => {
                 let view = batch.slices[0].view;
                 let session = registry.get_subscribers(view).first().copied();
                 self.retry_queues[index].push((session, registry.get_owner(view)), batch);
             }
             None => {
-                batch.slices.into_iter().for_each(|own| registry.scheduler.push(batch.key, own))
+                batch.slices.into_iter().for_each(|slice| registry.scheduler.push(batch.key, slice))
             }
         }
     }
 
     /// Retries have slots of their own, because they also wait for their share of the connections.
-    fn has_slot(&self, lane: Lane) -> bool {
-        let count_lane =
-            |lane: Lane| self.iter_batches().filter(|batch| batch.lane == lane).count();
+    fn has_slot(&self, scheduling_class: SchedulingClass) -> bool {
+        let count_class = |scheduling_class: SchedulingClass| {
+            self.iter_batches().filter(|batch| batch.scheduling_class == scheduling_class).count()
+        };
         let count_max = self.options.fetch_count_max;
-        match lane {
-            Lane::Shared | Lane::Single => self.iter_first_attempts().count() < count_max,
+        match scheduling_class {
+            SchedulingClass::Shared | SchedulingClass::Single => {
+                self.iter_first_attempts().count() < count_max
+            }
             // The retries that have become slow leave one slot to the others.
-            Lane::Retry => count_lane(lane) <= Lane::get_slow_fetch_count_max(count_max),
+            SchedulingClass::Retry => {
+                count_class(scheduling_class)
+                    <= SchedulingClass::get_slow_fetch_count_max(count_max)
+            }
             // One more waits in the pool, which then ends another's turn.
-            Lane::Slow => count_lane(lane) <= Lane::get_slow_fetch_count_max(count_max),
+            SchedulingClass::Slow => {
+                count_class(scheduling_class)
+                    <= SchedulingClass::get_slow_fetch_count_max(count_max)
+            }
         }
     }
 
@@ -183,35 +199,44 @@ impl Dispatcher {
             return Duration::ZERO;
         }
         let fetches = self.in_flight.values().rev().flatten();
-        let fetch = fetches.filter(|own| own.hydration.is_some()).nth(OWN_HYDRATION_COUNT - 1);
-        fetch.map_or(Duration::ZERO, |own| own.started_at + QUEUEING_DELAY_MAX)
+        let fetch = fetches.filter(|fetch| fetch.hydration.is_some()).nth(OWN_HYDRATION_COUNT - 1);
+        fetch.map_or(Duration::ZERO, |fetch| fetch.started_at + QUEUEING_DELAY_MAX)
     }
 
     fn iter_first_attempts(&self) -> impl Iterator<Item = &QueuedBatch> {
-        self.iter_batches().filter(|batch| !RETRY_LANES.contains(&batch.lane))
+        self.iter_batches().filter(|batch| !RETRY_CLASSES.contains(&batch.scheduling_class))
     }
 
     /// An update does not wait for the slots of hydrations, because it passes them in the scheduler.
     fn has_due_update(&self, registry: &Registry) -> bool {
-        let updates = self.iter_first_attempts().filter(|own| own.key.priority == Priority::Update);
+        let updates =
+            self.iter_first_attempts().filter(|attempt| attempt.key.priority == Priority::Update);
         registry.scheduler.has_update() && updates.count() < self.options.fetch_count_max
     }
 
     /// Slow fetches beyond an owner's share would only wait in the pool, and keep the others' slots.
     fn has_slow_slot(&self, owner: &Owner) -> bool {
         let fetches = self.in_flight.values().flatten();
-        fetches.filter(|own| own.batch.lane == Lane::Slow && own.owner == *owner).count()
-            < Lane::get_owner_count_max(Lane::get_slow_fetch_count_max(
+        fetches
+            .filter(|fetch| {
+                fetch.batch.scheduling_class == SchedulingClass::Slow && fetch.owner == *owner
+            })
+            .count()
+            < SchedulingClass::get_owner_count_max(SchedulingClass::get_slow_fetch_count_max(
                 self.options.fetch_count_max,
             ))
     }
 
     fn find_due_retry_queue(&self) -> Option<(usize, Requester)> {
-        let lanes = RETRY_LANES.into_iter().enumerate();
-        lanes.filter(|(_, lane)| self.has_slot(*lane)).find_map(|(index, lane)| {
-            let has_slot = |owner: &Owner| lane != Lane::Slow || self.has_slow_slot(owner);
-            Some((index, self.retry_queues[index].find_requester(has_slot)?.clone()))
-        })
+        let scheduling_classes = RETRY_CLASSES.into_iter().enumerate();
+        scheduling_classes
+            .filter(|(_, scheduling_class)| self.has_slot(*scheduling_class))
+            .find_map(|(index, scheduling_class)| {
+                let has_slot = |owner: &Owner| {
+                    scheduling_class != SchedulingClass::Slow || self.has_slow_slot(owner)
+                };
+                Some((index, self.retry_queues[index].find_requester(has_slot)?.clone()))
+            })
     }
 
     /// When the next batch can start, if there is one and a free slot for it.
@@ -219,7 +244,9 @@ impl Dispatcher {
         let batch_time = (!registry.scheduler.is_empty()).then(|| self.get_hydration_time());
         let deadline = batch_time.into_iter().chain(self.blocked_tables.get_deadline()).min();
         let is_due = self.find_due_retry_queue().is_some() || self.has_due_update(registry);
-        is_due.then_some(Duration::ZERO).or(deadline.filter(|_| self.has_slot(Lane::Shared)))
+        is_due
+            .then_some(Duration::ZERO)
+            .or(deadline.filter(|_| self.has_slot(SchedulingClass::Shared)))
     }
 
     /// Starts a fetch without slices, for which any plan will do.
@@ -250,7 +277,7 @@ impl Dispatcher {
         if let Some((index, requester)) = self.find_due_retry_queue() {
             return self.retry_queues[index].pop(requester);
         }
-        let has_slot = self.has_slot(Lane::Shared);
+        let has_slot = self.has_slot(SchedulingClass::Shared);
         if has_slot && let Some(batch) = self.blocked_tables.pop_probe(registry.now) {
             return Some(batch);
         }
@@ -261,7 +288,7 @@ impl Dispatcher {
             let is_below_share = self.is_background_below_share();
             let (key, slices) =
                 registry.scheduler.pop_batch(priority_max, &busy_routes, is_below_share)?;
-            let batch = QueuedBatch { key, lane: Lane::Shared, slices };
+            let batch = QueuedBatch { key, scheduling_class: SchedulingClass::Shared, slices };
             if !self.blocked_tables.contains(get_table(&batch, registry)) {
                 return Some(batch);
             }
@@ -274,7 +301,7 @@ impl Dispatcher {
     /// would give it most of the time.
     fn is_background_below_share(&self) -> bool {
         let priorities = self.iter_batches().map(|batch| batch.key.priority);
-        priorities.filter(|own| own.is_background()).count()
+        priorities.filter(|priority| priority.is_background()).count()
             < self.options.fetch_count_max.div_ceil(4)
     }
 
@@ -294,7 +321,7 @@ impl Dispatcher {
         let (key, route) = (batch.key, &registry.router.routes[batch.key.route]);
         let (source, program) = (route.source, route.program.clone());
         let (mut slices, mut byte_count_max, mut has_set) = (Vec::new(), 0, false);
-        if batch.lane == Lane::Slow {
+        if batch.scheduling_class == SchedulingClass::Slow {
             registry.clear_if_abandoned(batch.slices[0].view);
         }
         batch.slices.retain(|slice| is_requested(slice, source, registry));
@@ -306,8 +333,10 @@ impl Dispatcher {
             slices.push(SliceRequest { parameters: view.parameters.clone(), lookup_values });
         }
         let first_view = batch.slices.first()?.view;
-        if batch.lane == Lane::Shared && batch.slices.iter().all(|own| own.view == first_view) {
-            batch.lane = Lane::Single;
+        if batch.scheduling_class == SchedulingClass::Shared
+            && batch.slices.iter().all(|slice| slice.view == first_view)
+        {
+            batch.scheduling_class = SchedulingClass::Single;
         }
         self.blocked_tables.record_fetch(get_table(&batch, registry), registry.now);
         let scanned_sets = program.large_sets.filter(|_| program.is_direct());
@@ -320,7 +349,8 @@ impl Dispatcher {
             window_row_count: key.row_count,
             parameters: anchors.map(|slice| slice.parameters.clone()).collect(),
         };
-        let is_hydration = key.priority != Priority::Update && !RETRY_LANES.contains(&batch.lane);
+        let is_hydration =
+            key.priority != Priority::Update && !RETRY_CLASSES.contains(&batch.scheduling_class);
         Some(FetchRequest {
             plan: program.plan.clone(),
             source,
@@ -329,7 +359,7 @@ impl Dispatcher {
             row_limit: (!has_set)
                 .then(|| key.row_count.map_or(row_limit, |count| count.min(row_limit))),
             limits: FetchLimits {
-                lane: batch.lane,
+                scheduling_class: batch.scheduling_class,
                 is_foreground: key.priority == Priority::Update,
                 byte_count_max,
             },
@@ -353,7 +383,7 @@ impl Dispatcher {
 
 fn is_requested(slice: &QueuedSlice, source: usize, registry: &mut Registry) -> bool {
     let state =
-        registry.get_view(slice.view).and_then(|own| own.get_slice_state(source, &slice.link));
+        registry.get_view(slice.view).and_then(|view| view.get_slice_state(source, &slice.link));
     matches!(state, Some(SliceState::Requested))
 }
 

@@ -74,7 +74,7 @@ impl EncodedRows {
     fn get_memory_bytes(&self) -> usize {
         match self {
             Self::Entries(entries) => entries.get_memory_bytes(),
-            Self::Source(rows) => rows.iter().map(|own| own.row.get_memory_bytes()).sum(),
+            Self::Source(rows) => rows.iter().map(|row| row.row.get_memory_bytes()).sum(),
         }
     }
 }

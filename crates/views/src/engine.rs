@@ -9,8 +9,8 @@ use foldhash::HashMap;
 use muster_plan::{QueryPlan, Value};
 use muster_protocol::{DeviceId, Digest, Position, ServerMessage, StreamState, SubscriptionId};
 use muster_stream::{
-    EvaluationRequest, FetchError, FetchRequest, FetchResult, Lane, Owner, SetCommand, SetReport,
-    StreamEvent,
+    EvaluationRequest, FetchError, FetchRequest, FetchResult, Owner, SchedulingClass, SetCommand,
+    SetReport, StreamEvent,
 };
 
 use crate::error::ViewError;
@@ -126,8 +126,8 @@ impl Engine {
     }
 
     /// `None` once the engine no longer needs the result of evaluation `id`.
-    pub fn get_evaluation_lane(&self, id: u64) -> Option<(Lane, Owner)> {
-        self.maintainer.registry.evaluations.get_lane(id)
+    pub fn get_evaluation_class(&self, id: u64) -> Option<(SchedulingClass, Owner)> {
+        self.maintainer.registry.evaluations.get_scheduling_class(id)
     }
 
     pub fn handle_encoded_fetch(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {

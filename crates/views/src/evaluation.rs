@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_stream::{
-    EVALUATION_COUNT_MAX, EVALUATION_ROW_COUNT_MAX, EvaluationRequest, Lane, Owner,
-    SLOW_READ_COUNT_MAX,
+    EVALUATION_COUNT_MAX, EVALUATION_ROW_COUNT_MAX, EvaluationRequest, Owner, SLOW_READ_COUNT_MAX,
+    SchedulingClass,
 };
 
 use crate::delegation::Question;
@@ -22,8 +22,8 @@ pub(crate) struct Queued {
     pub view: ViewId,
     pub owner: Owner,
     pub question: Arc<Question>,
-    /// In any but [`Lane::Shared`], it is tried alone.
-    pub lane: Lane,
+    /// In any but [`SchedulingClass::Shared`], it is tried alone.
+    pub scheduling_class: SchedulingClass,
 }
 
 impl Queued {
@@ -46,19 +46,21 @@ pub(crate) struct EvaluationQueue {
 
 impl EvaluationQueue {
     pub fn push(&mut self, view: ViewId, owner: Owner, question: Arc<Question>) {
-        let lane = match question.rows.len() {
-            count if count <= BATCH_ROW_COUNT => Lane::Shared,
-            count if count <= EVALUATION_ROW_COUNT_MAX => Lane::Single,
-            _ => Lane::Slow,
+        let scheduling_class = match question.rows.len() {
+            count if count <= BATCH_ROW_COUNT => SchedulingClass::Shared,
+            count if count <= EVALUATION_ROW_COUNT_MAX => SchedulingClass::Single,
+            _ => SchedulingClass::Slow,
         };
-        self.queued.push(Queued { view, owner, question, lane });
+        self.queued.push(Queued { view, owner, question, scheduling_class });
     }
 
     /// `None` if evaluation `id` is not in flight.
-    pub fn get_lane(&self, id: u64) -> Option<(Lane, Owner)> {
+    pub fn get_scheduling_class(&self, id: u64) -> Option<(SchedulingClass, Owner)> {
         match self.in_flight.get(&id)?.0.as_slice() {
-            [own] if own.lane == Lane::Shared => Some((Lane::Single, own.owner.clone())),
-            batch => Some((batch[0].lane, batch[0].owner.clone())),
+            [candidate] if candidate.scheduling_class == SchedulingClass::Shared => {
+                Some((SchedulingClass::Single, candidate.owner.clone()))
+            }
+            batch => Some((batch[0].scheduling_class, batch[0].owner.clone())),
         }
     }
 
@@ -67,8 +69,9 @@ impl EvaluationQueue {
         let running = self.in_flight.values().filter(|(batch, started_at)| {
             batch.len() == 1 && now >= *started_at + ABANDONED_STATEMENT_AGE_MIN
         });
-        let queued = self.queued.iter().filter(|queued| queued.lane == Lane::Slow);
-        running.map(|(batch, _)| &batch[0]).chain(queued).map(|own| own.view).collect()
+        let queued =
+            self.queued.iter().filter(|queued| queued.scheduling_class == SchedulingClass::Slow);
+        running.map(|(batch, _)| &batch[0]).chain(queued).map(|item| item.view).collect()
     }
 
     pub fn drop_unneeded_batches(&mut self, now: Duration) {
@@ -84,16 +87,17 @@ impl EvaluationQueue {
 
     /// Slow questions have slots of their own, because they also wait for their share of the connections.
     fn has_slot(&self, queued: &Queued) -> bool {
-        let is_slow = queued.lane == Lane::Slow;
+        let is_slow = queued.scheduling_class == SchedulingClass::Slow;
         let running = self.in_flight.values().map(|(batch, _)| &batch[0]);
-        let running = running.filter(|own| (own.lane == Lane::Slow) == is_slow);
+        let running = running
+            .filter(|running| (running.scheduling_class == SchedulingClass::Slow) == is_slow);
         if !is_slow {
             return running.count() < EVALUATION_COUNT_MAX;
         }
         // One more waits in the pool, which then ends another's turn.
         running.clone().count() <= SLOW_READ_COUNT_MAX
-            && running.filter(|own| own.owner == queued.owner).count()
-                < Lane::get_owner_count_max(SLOW_READ_COUNT_MAX)
+            && running.filter(|running| running.owner == queued.owner).count()
+                < SchedulingClass::get_owner_count_max(SLOW_READ_COUNT_MAX)
     }
 
     pub fn poll_request(&mut self, now: Duration) -> Option<EvaluationRequest> {
@@ -101,10 +105,13 @@ impl EvaluationQueue {
         self.queued.retain(Queued::is_needed);
         let due = self.queued.iter().enumerate().filter(|(_, queued)| self.has_slot(queued));
         let (index, first) = due.min_by_key(|(_, queued)| self.last_ids.get(&queued.owner))?;
-        let (operation, lane) = (first.question.operation.clone(), first.lane);
+        let (operation, scheduling_class) =
+            (first.question.operation.clone(), first.scheduling_class);
         let mut rows = Vec::new();
         let batch = self.queued.extract_if(index.., |queued| {
-            let has_room = [lane, queued.lane] == [Lane::Shared; 2] && rows.len() < BATCH_ROW_COUNT;
+            let has_room = [scheduling_class, queued.scheduling_class]
+                == [SchedulingClass::Shared; 2]
+                && rows.len() < BATCH_ROW_COUNT;
             let is_taken = rows.is_empty() || (has_room && queued.question.operation == operation);
             if is_taken {
                 rows.extend_from_slice(&queued.question.rows);

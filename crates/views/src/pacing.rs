@@ -90,7 +90,7 @@ impl Pacer {
                 let Some(interval) = activity.get_shared_interval(options) else { return paced_at };
                 let latest = last_sent_at + interval;
                 let [latest_ns, phase_ns, interval_ns] =
-                    [latest, phase, interval].map(|own| own.as_nanos());
+                    [latest, phase, interval].map(|item| item.as_nanos());
                 let excess_ns = (latest_ns + interval_ns - phase_ns % interval_ns) % interval_ns;
                 paced_at.max(latest - Duration::from_nanos(excess_ns as u64))
             }

@@ -426,7 +426,7 @@ impl Registry {
         for id in self.get_view_ids() {
             self.clear_view(id);
             if !self.get_subscribers(id).is_empty() {
-                let priority = self.views[id].hydration.map_or(Priority::Normal, |(own, _)| own);
+                let priority = self.views[id].hydration.map_or(Priority::Normal, |(item, _)| item);
                 self.load_view(id, priority);
             }
         }
@@ -452,7 +452,7 @@ impl Registry {
     }
 
     pub fn wake_subscribers(&mut self, id: ViewId) {
-        self.woken_sessions.extend(self.views.get(id).iter().flat_map(|own| &own.subscribers));
+        self.woken_sessions.extend(self.views.get(id).iter().flat_map(|item| &item.subscribers));
     }
 
     /// Flushes the changed views, wakes their subscribers and evicts idle views over the budget.
@@ -518,9 +518,9 @@ impl Registry {
             Some(_) if size > SMALL_VIEW_BYTES_MAX => {
                 let large_bytes_max = budget - budget / 32;
                 let small_bytes = match is_subscribed && self.memory_bytes > large_bytes_max {
-                    true => (self.views.values().filter(|own| !own.subscribers.is_empty()))
-                        .map(|own| own.memory_bytes)
-                        .filter(|&own| own <= SMALL_VIEW_BYTES_MAX)
+                    true => (self.views.values().filter(|view| !view.subscribers.is_empty()))
+                        .map(|view| view.memory_bytes)
+                        .filter(|&item| item <= SMALL_VIEW_BYTES_MAX)
                         .sum(),
                     false => 0,
                 };

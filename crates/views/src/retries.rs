@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use muster_plan::QualifiedName;
-use muster_stream::{Lane, Owner};
+use muster_stream::{Owner, SchedulingClass};
 
 use crate::ids::SessionId;
 use crate::scheduler::{BatchKey, QueuedSlice};
@@ -15,7 +15,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// The slices of one fetch.
 pub(crate) struct QueuedBatch {
     pub key: BatchKey,
-    pub lane: Lane,
+    pub scheduling_class: SchedulingClass,
     pub slices: Vec<QueuedSlice>,
 }
 

@@ -98,7 +98,7 @@ impl Route {
         let access = &self.program.sources[self.source];
         let columns = access.equalities.iter().map(|(column, _)| column);
         let columns =
-            Vec::from_iter(columns.chain(&access.lookup_columns).map(|&own| mapping[own]));
+            Vec::from_iter(columns.chain(&access.lookup_columns).map(|&column| mapping[column]));
         Ok(self.filter_views(|key| bulk.summary.may_have_key(&columns, key)))
     }
 

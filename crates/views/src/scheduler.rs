@@ -20,7 +20,7 @@ const ROW_BYTE_COUNT: usize = 1_000;
 const ANCHOR_COUNT_MAX: usize = 128;
 /// While background work is below its share of the slots, it gets one batch in this many
 /// (journal/cold-start.md).
-const BACKGROUND_TURN_INTERVAL: u64 = 8;
+const BACKGROUND_INTERVAL: u64 = 8;
 /// Admission counts this many consecutive slices of one view. The rest give way to other routes.
 const COUNTED_SLICE_COUNT_MAX: usize = 256;
 /// How long the slices that a change adds to views without subscribers wait for others to share their fetch.
@@ -111,7 +111,8 @@ impl FetchScheduler {
 
     /// Queues the deferred slices of a view that a device now waits for.
     pub fn queue_view(&mut self, view: ViewId, priority: Priority) {
-        let slices = Vec::from_iter(self.deferred_slices.extract_if(.., |own| own.1.view == view));
+        let slices =
+            Vec::from_iter(self.deferred_slices.extract_if(.., |slice| slice.1.view == view));
         slices.into_iter().for_each(|(key, slice)| self.push(BatchKey { priority, ..key }, slice));
     }
 
@@ -153,13 +154,13 @@ impl FetchScheduler {
         busy_routes: &[usize],
         is_background_below_share: bool,
     ) -> Option<(BatchKey, Vec<QueuedSlice>)> {
-        let is_background_turn = is_background_below_share
-            && self.foreground_batch_count + 1 >= BACKGROUND_TURN_INTERVAL;
+        let is_background_due =
+            is_background_below_share && self.foreground_batch_count + 1 >= BACKGROUND_INTERVAL;
         let queues = self.queues.iter_mut().filter(|(key, _)| key.priority <= priority_max);
         let (&key, queue) = queues.min_by_key(|(key, queue)| {
             (
                 busy_routes.contains(&key.route),
-                key.priority.is_background() != is_background_turn,
+                key.priority.is_background() != is_background_due,
                 key.priority != Priority::Update,
                 queue.slices.front().map(|(slice, _)| slice.requested_at),
             )

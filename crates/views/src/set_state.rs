@@ -75,7 +75,9 @@ impl SetState {
     pub fn apply_status(&mut self, status: SetStatus, (lsn, time): (u64, Duration)) -> bool {
         let range = DigestRange { digest: status.digest, lsns: status.changed_lsn..=lsn, time };
         self.generation = Some(status.generation);
-        self.latest.replace(range).is_some_and(|own| *own.lsns.start() != status.changed_lsn)
+        self.latest
+            .replace(range)
+            .is_some_and(|candidate| *candidate.lsns.start() != status.changed_lsn)
     }
 
     /// Returns false if the copy was already requested.

@@ -64,8 +64,10 @@ impl VersionStore {
         digest.change_exhaustive(was_exhaustive, is_exhaustive);
         let [removed_bytes, added_bytes] =
             [removed, added].map(|entries| entries.iter().map(|entry| entry.len()).sum::<usize>());
-        let (byte_count, changed_byte_count) =
-            self.latest.as_ref().map_or((0, 0), |own| (own.byte_count, own.changed_byte_count));
+        let (byte_count, changed_byte_count) = self
+            .latest
+            .as_ref()
+            .map_or((0, 0), |latest| (latest.byte_count, latest.changed_byte_count));
         let version = Arc::new(Version {
             byte_count: byte_count + added_bytes - removed_bytes,
             changed_byte_count: changed_byte_count + added_bytes + removed_bytes,
@@ -171,8 +173,9 @@ impl Version {
         let indexes: HashMap<u32, usize> = short_hashes.iter().copied().zip(0..).collect();
         let mut is_kept = vec![false; short_hashes.len()];
         let mut missing = Vec::new();
-        let own_hashes = (self.short_hashes)
-            .get_or_init(|| self.entries.iter().map(|own| get_short_hash(own.get_row())).collect());
+        let own_hashes = (self.short_hashes).get_or_init(|| {
+            self.entries.iter().map(|entry| get_short_hash(entry.get_row())).collect()
+        });
         for (entry, short_hash) in self.entries.iter().zip(own_hashes) {
             match indexes.get(short_hash) {
                 Some(&index) if !is_kept[index] => is_kept[index] = true,

@@ -85,8 +85,9 @@ impl View {
 
     /// Whether it waits neither for a slice nor for an answer.
     pub fn can_evaluate(&self) -> bool {
-        let is_waiting =
-            |join: &JoinState| join.delegation.as_ref().is_some_and(|own| own.is_waiting());
+        let is_waiting = |join: &JoinState| {
+            join.delegation.as_ref().is_some_and(|delegation| delegation.is_waiting())
+        };
         self.anchor.is_some()
             && self.unready_slice_count == 0
             && !matches!(&self.content, Content::Join(join) if is_waiting(join))
@@ -105,7 +106,9 @@ impl View {
         question: &Arc<Question>,
         results: &[Value],
     ) -> Result<bool, ViewError> {
-        self.get_delegation().map(|own| own.handle_answer(question, results)).transpose()?;
+        self.get_delegation()
+            .map(|delegation| delegation.handle_answer(question, results))
+            .transpose()?;
         Ok(true)
     }
 
@@ -187,7 +190,7 @@ impl View {
             Some(row) => self
                 .get_delegation()
                 .into_iter()
-                .for_each(|own| own.boundary_row = Some(row.clone())),
+                .for_each(|item| item.boundary_row = Some(row.clone())),
             None => {}
         }
         match (rows, &mut self.content) {

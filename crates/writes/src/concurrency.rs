@@ -83,8 +83,10 @@ fn get_period_number(time: Duration) -> u64 {
 impl ConcurrencyLimit {
     /// Whether another transaction may start. That can also change by the passing of time alone.
     pub fn has_room(&self, now: Duration) -> bool {
-        let running =
-            self.admissions.iter().filter(|own| (own.start_time..own.deadline).contains(&now));
+        let running = self
+            .admissions
+            .iter()
+            .filter(|admission| (admission.start_time..admission.deadline).contains(&now));
         let count_max = (self.executing_count_max * self.running_ratio).round() as usize;
         running.count() < count_max.max(RUNNING_COUNT_MIN)
     }
@@ -116,7 +118,7 @@ impl ConcurrencyLimit {
         execution: Option<Execution>,
         now: Duration,
     ) {
-        if let Some(index) = self.admissions.iter().position(|own| *own == admission) {
+        if let Some(index) = self.admissions.iter().position(|candidate| *candidate == admission) {
             self.admissions.swap_remove(index);
         }
         let is_current = get_period_number(admission.start_time) == self.period_number;
@@ -191,21 +193,28 @@ mod tests {
                     });
                 }
             }
-            let count = transactions.iter().filter(|own| own.commit_start_time.is_none()).count();
+            let count = transactions
+                .iter()
+                .filter(|transaction| transaction.commit_start_time.is_none())
+                .count();
             busy_sum += count.min(core_count);
             executing_sum += count;
             let progress = STEP * core_count as u32 / count.max(core_count) as u32;
-            transactions.retain_mut(|own| {
-                own.remaining_time = own.remaining_time.saturating_sub(progress);
-                if !own.remaining_time.is_zero() {
+            transactions.retain_mut(|transaction| {
+                transaction.remaining_time = transaction.remaining_time.saturating_sub(progress);
+                if !transaction.remaining_time.is_zero() {
                     return true;
                 }
-                let commit_start_time = *own.commit_start_time.get_or_insert(now);
+                let commit_start_time = *transaction.commit_start_time.get_or_insert(now);
                 let is_running = now < commit_start_time + commit_time;
                 if !is_running {
-                    let duration = commit_start_time - own.admission.start_time;
-                    let execution = Execution { write_count: own.write_count, duration };
-                    limits[own.node_index].remove_transaction(own.admission, Some(execution), now);
+                    let duration = commit_start_time - transaction.admission.start_time;
+                    let execution = Execution { write_count: transaction.write_count, duration };
+                    limits[transaction.node_index].remove_transaction(
+                        transaction.admission,
+                        Some(execution),
+                        now,
+                    );
                 }
                 is_running
             });

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use muster_plan::DefinitionId;
-use muster_stream::Lane;
+use muster_stream::SchedulingClass;
 
 use crate::backlog::{Backlog, DeviceKey, Push};
 use crate::locks::LockKey;
@@ -83,11 +83,11 @@ impl<T> Transaction<T> {
         self.class == Class::Long
     }
 
-    pub fn get_lane(&self) -> Lane {
+    pub fn get_scheduling_class(&self) -> SchedulingClass {
         match self.class {
-            Class::Isolated => Lane::Retry,
-            Class::Slow => Lane::Slow,
-            Class::Short | Class::Long => Lane::Single,
+            Class::Isolated => SchedulingClass::Retry,
+            Class::Slow => SchedulingClass::Slow,
+            Class::Short | Class::Long => SchedulingClass::Single,
         }
     }
 
@@ -222,8 +222,10 @@ impl<T> Queue<T> {
         short + isolated + slow + long < count_max
             && match class {
                 Class::Short => true,
-                Class::Isolated => has_room && isolated < Lane::get_retry_count_max(count_max),
-                Class::Slow => has_room && slow < Lane::get_slow_count_max(count_max),
+                Class::Isolated => {
+                    has_room && isolated < SchedulingClass::get_retry_count_max(count_max)
+                }
+                Class::Slow => has_room && slow < SchedulingClass::get_slow_count_max(count_max),
                 Class::Long => {
                     has_room
                         && self.has_long_room

@@ -285,11 +285,14 @@ pub struct CoreSubscription {
 pub async fn take_changes(
     subscriptions: Vec<Arc<CoreSubscription>>,
 ) -> Result<Vec<Option<CoreChange>>, CoreError> {
-    let take_change = |own: &Arc<CoreSubscription>| {
-        let result = own.subscription.get_result();
-        let previous =
-            own.taken.lock().unwrap_or_else(PoisonError::into_inner).replace(result.clone());
-        (previous.as_ref().is_none_or(|own| !own.is_same(&result)))
+    let take_change = |subscription: &Arc<CoreSubscription>| {
+        let result = subscription.subscription.get_result();
+        let previous = subscription
+            .taken
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .replace(result.clone());
+        (previous.as_ref().is_none_or(|previous| !previous.is_same(&result)))
             .then_some(ResultChange { result, previous })
     };
     // The runtime's only thread replaces the results of one notification without yielding.

@@ -127,7 +127,7 @@ async fn run_driver(
         let outputs = Vec::from_iter(std::iter::from_fn(|| driver.poll_output()));
         // A running device has no output other than the expiry of results, which needs no catalog.
         let device = driver.get_idle_device();
-        let catalog = device.as_ref().and_then(|own| own.get_catalog());
+        let catalog = device.as_ref().and_then(|device| device.get_catalog());
         outputs.iter().for_each(|output| adapter.append_lines(output, catalog, &mut lines));
         let mut header = serde_json::Map::from_iter(device.into_iter().flat_map(|device| {
             [
@@ -140,7 +140,7 @@ async fn run_driver(
             sent_state.insert(name.clone(), value.clone()).as_ref() != Some(value)
         });
         let bytes = adapter.read_bytes.take();
-        header.extend(bytes.map(|own| ("bytes".into(), BASE64_STANDARD.encode(own).into())));
+        header.extend(bytes.map(|byte| ("bytes".into(), BASE64_STANDARD.encode(byte).into())));
         if !(header.is_empty() && lines.is_empty())
             && batches.send(Batch { header, lines: std::mem::take(&mut lines) }).await.is_err()
         {
@@ -165,7 +165,7 @@ async fn receive_batches(store: &Store) -> Result<String, Error> {
         return Err(Error::Closed);
     }
     let header =
-        Json::from_iter(batches.iter_mut().flat_map(|own| std::mem::take(&mut own.header)));
+        Json::from_iter(batches.iter_mut().flat_map(|batch| std::mem::take(&mut batch.header)));
     let lines = batches.into_iter().flat_map(|batch| batch.lines);
     Ok(Vec::from_iter(std::iter::once(header.to_string()).chain(lines)).join("\n"))
 }

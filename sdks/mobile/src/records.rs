@@ -86,7 +86,7 @@ impl CoreResult {
             row_count: result.row_count,
             revision: result.large_set.map(|set| set.revision),
             columns: result.columns.iter().map(|(name, _)| name.to_string()).collect(),
-            type_families: result.columns.iter().map(|(_, own)| own.get_family_name()).collect(),
+            type_families: result.columns.iter().map(|(_, item)| item.get_family_name()).collect(),
             rows: rows.iter().map(convert_row).collect(),
         }
     }
@@ -239,7 +239,7 @@ impl From<client::Verdict> for Verdict {
         match verdict {
             client::Verdict::Applied => Self::Applied,
             client::Verdict::Rejected(report) => {
-                let (code, reason) = report.map(|own| (own.code, own.reason)).unzip();
+                let (code, reason) = report.map(|report| (report.code, report.reason)).unzip();
                 Self::Rejected { code, reason }
             }
             client::Verdict::Undone => Self::Undone,

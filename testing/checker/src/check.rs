@@ -78,7 +78,7 @@ pub async fn check(input: &CheckInput) -> Result<CheckReport> {
     let mut report = if input.part.index == 0 { common_report } else { CheckReport::default() };
     for (shard, batches) in checks {
         let is_own = |device: &mut DeviceRecord| {
-            shards.find_shard(&device.start).is_some_and(|own| Arc::ptr_eq(own, shard))
+            shards.find_shard(&device.start).is_some_and(|item| Arc::ptr_eq(item, shard))
         };
         let devices = devices.extract_if(.., is_own).collect();
         check_shard(shard, devices, batches, input.part, &mut report).await?;

@@ -48,7 +48,7 @@ impl ResultStep {
         if self.id_column.is_some_and(has_duplicates) {
             return Self { id_column: None, ..self.clone() }.check_result(previous);
         }
-        previous.map_or(Ok(()), |own| self.check_flicker(own))?;
+        previous.map_or(Ok(()), |previous| self.check_flicker(previous))?;
         self.check_ghosts()?;
         let is_vouched_for = self.is_complete && !self.is_awaiting_confirmation;
         match self.writes {
@@ -126,14 +126,14 @@ impl ResultStep {
     /// An unresolved write can have found its row in another result.
     fn check_unaffected_rows(&self, previous: Option<&Self>) -> Result<(), Problem> {
         let has_row =
-            |rows: &[Row], row: &Row| rows.iter().any(|own| are_compatible(own, row, None));
+            |rows: &[Row], row: &Row| rows.iter().any(|item| are_compatible(item, row, None));
         let may_hide_new_row = self.writes == PendingWrites::Contested
             && self.has_unresolved_write
             && self.is_awaiting_confirmation;
         let was_removed = |row: &Row| {
-            previous.is_some_and(|own| {
-                (may_hide_new_row || self.has_identity(&own.confirmed, row))
-                    && !self.has_identity(&own.shown, row)
+            previous.is_some_and(|previous| {
+                (may_hide_new_row || self.has_identity(&previous.confirmed, row))
+                    && !self.has_identity(&previous.shown, row)
             })
         };
         let may_be_displaced =
@@ -168,14 +168,14 @@ impl ResultStep {
 
     /// Without an id, any marked row can be `row` with other values.
     fn has_marked_version(&self, row: &Row) -> bool {
-        let mut marked = self.shown.iter().filter(|own| own.has_pending_writes);
-        marked.any(|own| self.id_column.is_none() || are_compatible(own, row, self.id_column))
+        let mut marked = self.shown.iter().filter(|item| item.has_pending_writes);
+        marked.any(|item| self.id_column.is_none() || are_compatible(item, row, self.id_column))
     }
 
     fn has_identity(&self, rows: &[Row], row: &Row) -> bool {
         rows.iter().any(|other| {
             let is_known =
-                |&column: &usize| [row, other].iter().all(|own| own.is_known(column as u32));
+                |&column: &usize| [row, other].iter().all(|item| item.is_known(column as u32));
             are_compatible(row, other, self.id_column.filter(is_known))
         })
     }
@@ -183,7 +183,7 @@ impl ResultStep {
 
 /// Whether the rows agree in `column`, or in all columns, wherever both know the value.
 fn are_compatible(left: &Row, right: &Row, column: Option<usize>) -> bool {
-    column.map_or(0..left.values.len(), |own| own..own + 1).all(|index| {
+    column.map_or(0..left.values.len(), |column| column..column + 1).all(|index| {
         left.values[index] == right.values[index]
             || !left.is_known(index as u32)
             || !right.is_known(index as u32)
@@ -236,7 +236,7 @@ mod tests {
         ] {
             let step = parse_step(wrong, writes);
             assert_eq!(
-                step.check_result(Some(&previous)).map_err(|own| own.0),
+                step.check_result(Some(&previous)).map_err(|error| error.0),
                 Err(rule),
                 "{wrong}"
             );

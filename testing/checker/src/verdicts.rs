@@ -196,7 +196,11 @@ async fn run_write(trial: &Connection, write: &Write, is_undone: bool) -> Result
     let requests =
         start.chain(statements).chain(end).map(async |(sql, expected_count)| {
             match trial.execute_prepared(sql, &write.parameters).await {
-                Ok(count) if expected_count.is_none_or(|own| own == count) => Ok(None),
+                Ok(count)
+                    if expected_count.is_none_or(|expected_count| expected_count == count) =>
+                {
+                    Ok(None)
+                }
                 Ok(count) => Ok(Some(format!("a statement affects {count} rows"))),
                 Err(error) if error.get_sql_state().is_some() => Ok(Some(error.to_string())),
                 Err(error) => Err(error),

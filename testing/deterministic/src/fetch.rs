@@ -2,7 +2,7 @@
 
 use muster_plan::{RowScope, Truth, Value, encode_sort_key, evaluate_conjuncts};
 use muster_reference::Database;
-use muster_stream::{EvaluationRequest, FetchError, FetchRequest, FetchResult, Lane};
+use muster_stream::{EvaluationRequest, FetchError, FetchRequest, FetchResult, SchedulingClass};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -103,7 +103,9 @@ impl World {
             self.coverage.record(Branch::FetchRetried);
             return Err(FetchError::Transient("the connection was lost".into()));
         }
-        if request.limits.lane != Lane::Slow && self.draw_fault(self.profile.error_probability) {
+        if request.limits.scheduling_class != SchedulingClass::Slow
+            && self.draw_fault(self.profile.error_probability)
+        {
             return Err(FetchError::Preempted);
         }
         if self.draw_fault(self.profile.query_failure_probability) {

@@ -88,7 +88,8 @@ impl World {
     fn get_partition(&mut self, id: EngineId) -> Option<&mut Partition> {
         let node = &mut self.nodes[id.node];
         let all = node.partitions.as_mut().filter(|_| node.incarnation == id.incarnation)?;
-        Some(&mut all.partitions[id.index]).filter(|own| own.generation == id.generation)
+        Some(&mut all.partitions[id.index])
+            .filter(|candidate| candidate.generation == id.generation)
     }
 
     pub fn get_session_engine(&mut self, connection: usize) -> Option<&mut Engine> {
@@ -151,7 +152,7 @@ impl World {
         all.partitions[id.index] = Partition::new(&all.options, id.index, id.generation + 1);
         all.fanout.restart_partition(id.index);
         for connection in self.get_connections(id.node) {
-            if self.find_session_engine(connection).is_some_and(|own| own.index == id.index) {
+            if self.find_session_engine(connection).is_some_and(|engine| engine.index == id.index) {
                 self.refuse_connection(connection, ErrorCode::Unavailable)?;
             }
         }

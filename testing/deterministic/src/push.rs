@@ -245,13 +245,16 @@ impl World {
             mutations.skip((decided_sequence + 1 - push.first_sequence) as usize)
         {
             cursor.sequence += 1;
-            let mut dependencies = push.dependencies.iter().filter(|own| own.index == index);
+            let mut dependencies =
+                push.dependencies.iter().filter(|dependency| dependency.index == index);
             let outcome = match mutation {
                 PushedMutation::Discard | PushedMutation::DiscardCall { .. } => {
                     Err(("discarded", Verdict::Tombstone))
                 }
                 PushedMutation::Tombstone => Err(("lost", Verdict::Tombstone)),
-                _ if dependencies.any(|own| is_rejected(&tables, device_id, own.cursor)) => {
+                _ if dependencies
+                    .any(|dependency| is_rejected(&tables, device_id, dependency.cursor)) =>
+                {
                     Err(("dependency_rejected", Verdict::Rejected))
                 }
                 PushedMutation::Run { definition, parameters } => self

@@ -136,7 +136,7 @@ impl World {
         }
         let anchor = own_anchor.or(restored);
         let caught_up =
-            anchor.as_ref().map(|own| self.catch_up(&loader, &request.query, own, &scan));
+            anchor.as_ref().map(|anchor| self.catch_up(&loader, &request.query, anchor, &scan));
         let base = anchor.filter(|_| matches!(caught_up, Some(Ok(_))));
         let summary = match caught_up {
             Some(Ok(summary)) => summary,
@@ -201,10 +201,11 @@ impl World {
         });
         let changes = written
             .flat_map(|commit| &commit.work.changes)
-            .filter(|own| own.table == table.name.name);
-        let written_keys = Vec::from_iter(
-            changes.filter_map(|own| Some(log[0].tables.get_key(&own.table, own.new.as_ref()?))),
-        );
+            .filter(|candidate| candidate.table == table.name.name);
+        let written_keys =
+            Vec::from_iter(changes.filter_map(|change| {
+                Some(log[0].tables.get_key(&change.table, change.new.as_ref()?))
+            }));
         let mut catch_up = loader.start_catch_up(&anchor.version)?;
         for row in rows.iter().filter(|row| written_keys.contains(&get_key(row))) {
             catch_up.add_row(row)?;

@@ -85,7 +85,7 @@ impl World {
                 let store = store.clone();
                 self.drive_tracker(node, move |tracker| {
                     let result = SetLoader::open(store, query.clone())
-                        .and_then(|own| own.finish_copy(entries));
+                        .and_then(|item| item.finish_copy(entries));
                     let result = result.map_err(|error| FetchError::Transient(error.to_string()));
                     tracker.handle_copy(query.id, result.map(|summary| summary.digest));
                 });

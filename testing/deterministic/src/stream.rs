@@ -66,7 +66,7 @@ impl Stream {
 /// Replaces the rows of the table that `changes[index]` names with their summary.
 fn summarize_table(changes: &mut Vec<Change>, index: usize) {
     let Change::Row { relation, .. } = changes[index].clone() else { return };
-    let mut summary = RowSummary::new(relation.columns.iter().map(|(_, own)| own.as_ref()));
+    let mut summary = RowSummary::new(relation.columns.iter().map(|(_, item)| item.as_ref()));
     for change in changes.extract_if(.., |change| *change.get_table() == relation.name) {
         let Change::Row { old, new, .. } = change else { unreachable!("a rewrite has no rows") };
         summary.has_insertion_or_deletion |= old.is_none() || new.is_none();

@@ -492,7 +492,7 @@ impl Workload {
     /// The time from the start of the window until the writers stop.
     pub fn get_writing_duration(&self) -> Duration {
         let fault_ends = self.faults.iter().map(|fault| fault.at_s + fault.duration_s);
-        let pause_ends = self.key_move.iter().flat_map(|own| own.pause_until_s.values().copied());
+        let pause_ends = self.key_move.iter().flat_map(|item| item.pause_until_s.values().copied());
         let end_s = fault_ends.chain(pause_ends).fold(self.outage.reconnect_window_s, f64::max);
         Duration::from_secs_f64(end_s.max(self.dispatcher.open_transaction_s) + self.outage.tail_s)
     }

@@ -179,7 +179,8 @@ impl Connection {
         if !self.has_hold_marker.load(SeqCst) && contains(self.state.hold_marker) {
             self.has_hold_marker.store(true, SeqCst);
         }
-        let [_, suffix] = self.state.truncation.lock().unwrap().take_if(|own| contains(own[0]))?;
+        let [_, suffix] =
+            self.state.truncation.lock().unwrap().take_if(|truncation| contains(truncation[0]))?;
         let length = request.windows(suffix.len()).rposition(|bytes| bytes == suffix);
         Some(&request[..length.expect("the marked request contains the suffix")])
     }

@@ -66,7 +66,9 @@ impl Database {
                     let old = database.get_row(table, key).cloned();
                     let new = old.as_ref().map(|old| {
                         let cells = self.get_table(table).columns.iter().zip(old.iter());
-                        cells.map(|(own, old)| if own.name == *column { value } else { old })
+                        cells.map(
+                            |(candidate, old)| if candidate.name == *column { value } else { old },
+                        )
                     });
                     let new = new.map(|values| values.cloned().collect());
                     database.apply_change(RowChange { table: table.clone(), old, new });
@@ -109,7 +111,7 @@ impl TwinSearch<'_> {
         let choose_edits = |rng: &mut SmallRng| {
             let other_row = self.choose_row(rng, table)?;
             let [value, other] =
-                [row, &other_row].map(|own| self.database.get_value(table, own, column));
+                [row, &other_row].map(|item| self.database.get_value(table, item, column));
             let relink = (other != value).then(|| Edit::Update(link.clone(), other.clone()))?;
             Some([self.choose_edit(rng, &targets)?, relink])
         };

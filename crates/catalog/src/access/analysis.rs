@@ -74,7 +74,7 @@ impl<'a> Origin<'a> {
 
     /// Whether the value identifies a row of another table than the values of `column` do.
     pub fn is_unrelated_to(self, schema: &'a Schema, column: TableColumn<'a>) -> bool {
-        self.get_column().is_some_and(|own| are_unrelated(schema, own, column))
+        self.get_column().is_some_and(|item| are_unrelated(schema, item, column))
     }
 
     /// The origin of a value that has one of the two, or `None` if they are unrelated keys.
@@ -138,11 +138,12 @@ impl<'a> Facts<'a> {
     }
 
     fn is_fixed(&self, column: ColumnRef) -> bool {
-        self.fixed_columns.iter().any(|own| own.0 == column)
+        self.fixed_columns.iter().any(|fixed_column| fixed_column.0 == column)
     }
 
     fn get_size(&self) -> usize {
-        let required = self.parameters.values().filter(|own| !own.is_optional()).count();
+        let required =
+            self.parameters.values().filter(|parameter| !parameter.is_optional()).count();
         let column_count =
             self.claim_columns.len() + self.fixed_columns.len() + self.partial_links.len();
         self.parameters.len()
@@ -177,7 +178,8 @@ impl<'a> Facts<'a> {
         self.equal_columns.retain(|pair| other.equal_columns.contains(pair));
         self.partial_links.retain(|link| other.partial_links.contains(link));
         self.parameters.retain(|index, origin| {
-            let merged = other.parameters.get(index).and_then(|own| origin.merge(*own, schema));
+            let merged =
+                other.parameters.get(index).and_then(|parameter| origin.merge(*parameter, schema));
             merged.map(|merged| *origin = merged).is_some()
         });
         self
@@ -277,11 +279,15 @@ impl<'a> Analysis<'_, 'a> {
         match expr {
             _ if subqueries.is_empty() => {}
             Expr::Or(operands) => {
-                operands.iter().for_each(|own| self.visit_condition(own, facts, restricted));
+                operands
+                    .iter()
+                    .for_each(|operand| self.visit_condition(operand, facts, restricted));
             }
             Expr::And(operands) => {
                 let facts = self.assume_conjuncts(operands, facts.clone());
-                operands.iter().for_each(|own| self.visit_condition(own, &facts, restricted));
+                operands
+                    .iter()
+                    .for_each(|operand| self.visit_condition(operand, &facts, restricted));
             }
             _ => subqueries
                 .into_iter()
@@ -338,7 +344,8 @@ impl<'a> Analysis<'_, 'a> {
                     branch.has_role &= branch.relations == facts.relations || facts.is_lenient;
                     branch
                 });
-                if let Some(mut common) = branches.reduce(|own, other| own.intersect(other, schema))
+                if let Some(mut common) =
+                    branches.reduce(|item, other| item.intersect(other, schema))
                 {
                     // Facts only grow, so that their derivation terminates.
                     for (&index, &origin) in &facts.parameters {
@@ -556,11 +563,14 @@ impl<'a> Statement<'a> {
 
     /// Whether `expr` has one value, which no device chooses.
     fn is_fixed_value(&self, expr: &Expr, facts: &Facts) -> bool {
-        !expr.contains(|own| match own {
-            Expr::Parameter(_) => !is_claim(own, facts),
+        !expr.contains(|character| match character {
+            Expr::Parameter(_) => !is_claim(character, facts),
             Expr::Column(column) => {
-                let fixed = facts.fixed_columns.iter().filter(|own| own.0.source == column.source);
-                let indexes = Vec::from_iter(fixed.map(|own| own.0.column));
+                let fixed = facts
+                    .fixed_columns
+                    .iter()
+                    .filter(|fixed_column| fixed_column.0.source == column.source);
+                let indexes = Vec::from_iter(fixed.map(|fixed| fixed.0.column));
                 !facts.is_fixed(*column)
                     && !self.relations[column.source].table.has_unique_key_within(&indexes)
             }
@@ -579,8 +589,7 @@ impl<'a> Statement<'a> {
 
     /// A restriction is evaluated on every tenant's rows, so its error would reveal their values.
     pub(super) fn can_fail(&self, expr: &Expr) -> bool {
-        let is_unordered =
-            |own: &Expr| matches!(own, Expr::Column(own) if self.unordered_columns.contains(own));
+        let is_unordered = |expr: &Expr| matches!(expr, Expr::Column(expr) if self.unordered_columns.contains(expr));
         expr.can_fail_outside(self.generated.iter()) || expr.contains(is_unordered)
     }
 
@@ -594,8 +603,11 @@ impl<'a> Statement<'a> {
     pub(super) fn find_origin(&self, expr: &Expr, facts: &Facts<'a>) -> Option<Origin<'a>> {
         match get_term(expr)? {
             Term::Parameter(index) => {
-                let origin =
-                    facts.parameters.get(&index).copied().filter(|own| !own.is_optional())?;
+                let origin = facts
+                    .parameters
+                    .get(&index)
+                    .copied()
+                    .filter(|parameter| !parameter.is_optional())?;
                 // A device can influence a function of a new key, or of a value's text form.
                 let needs_injectivity =
                     matches!(origin, Origin::NewKey(_)) || self.is_inexact_argument(index, facts);

@@ -312,7 +312,7 @@ impl<'a> ValueParser<'a> {
             let column = AttachmentColumn { table: table_name, name };
             let length = AttachmentHash::TEXT_LENGTH;
             match table.columns[index].value_type {
-                Some(Type::Text(limit)) if limit.is_none_or(|own| own as usize >= length) => {
+                Some(Type::Text(limit)) if limit.is_none_or(|limit| limit as usize >= length) => {
                     Ok(column)
                 }
                 _ => Err(Problem::new(

@@ -35,7 +35,7 @@ pub(crate) fn check_resolved_access<'a>(
     let accepts_roles = find_restrictions(&mut analysis, &initial_facts, derived).1.is_empty();
     let mut analysis = Analysis { statement, accepts_roles, references };
     let (facts, mut restricted) = find_restrictions(&mut analysis, &initial_facts, derived);
-    restricted.extend(derived.iter().map(|own| own.relation).chain(exempt.iter().copied()));
+    restricted.extend(derived.iter().map(|item| item.relation).chain(exempt.iter().copied()));
     check_relations(access, &analysis, &facts, &restricted, false)
 }
 
@@ -54,16 +54,17 @@ fn find_restrictions<'a>(
         let are_restricted =
             |sources: &Vec<usize>| sources.iter().all(|source| restricted.contains(source));
         let assumed_count = assumed.len();
-        let proven =
-            candidates.iter().filter(|own| own.sources.as_ref().is_some_and(are_restricted));
-        assumed.extend(proven.map(|own| own.relation));
+        let proven = candidates
+            .iter()
+            .filter(|candidate| candidate.sources.as_ref().is_some_and(are_restricted));
+        assumed.extend(proven.map(|proven| proven.relation));
         if assumed.len() > assumed_count {
             continue;
         }
         // An induction whose step fails proves nothing, and neither does what rests on it.
         let candidate_count = candidates.len();
-        candidates.retain(|own| {
-            !assumed.contains(&own.relation) || are_restricted(&own.recursive_sources)
+        candidates.retain(|candidate| {
+            !assumed.contains(&candidate.relation) || are_restricted(&candidate.recursive_sources)
         });
         if candidates.len() == candidate_count {
             return (facts, restricted);

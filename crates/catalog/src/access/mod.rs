@@ -90,7 +90,9 @@ impl<'a> Statement<'a> {
         let mut unmatched: Vec<&Relation> = binder.relations.iter().collect();
         for (name, line) in &text.table_names {
             let Some(table) = binder.get_schema().find_table(name) else { continue };
-            match unmatched.iter().position(|own| own.table.name == table.name && own.line == *line)
+            match unmatched
+                .iter()
+                .position(|candidate| candidate.table.name == table.name && candidate.line == *line)
             {
                 Some(index) => drop(unmatched.swap_remove(index)),
                 None => {
@@ -185,10 +187,10 @@ fn check_relations<'a>(
     );
     let blocks = statement.subqueries.iter().chain([&statement.block]);
     let conjuncts = Vec::from_iter(blocks.flat_map(|block| &block.conjuncts));
-    let joins = statement.relations.iter().flat_map(|own| own.left_join.iter().flatten());
+    let joins = statement.relations.iter().flat_map(|relation| relation.left_join.iter().flatten());
     let mut columns = conjuncts.iter().copied().chain(joins).flat_map(collect_columns);
-    rewrite.extend(columns.find_map(|own| format_type_fix(statement, facts, own)));
-    if conjuncts.iter().any(|own| statement.can_fail(own)) {
+    rewrite.extend(columns.find_map(|column| format_type_fix(statement, facts, column)));
+    if conjuncts.iter().any(|conjunct| statement.can_fail(conjunct)) {
         rewrite += ", and cast the claim instead of the column, as in data ->> 'team' = \
             CAST(CAST(:auth_team AS integer) AS text), since a cast could fail on another tenant's row";
     }

@@ -61,7 +61,7 @@ impl<'a> TableColumn<'a> {
 
     pub(super) fn has_foreign_key(self) -> bool {
         let mut pairs = self.table.iter_declared_foreign_keys().flat_map(|key| &key.columns);
-        pairs.any(|(own, _)| *own == self.get_schema().name)
+        pairs.any(|(candidate, _)| *candidate == self.get_schema().name)
     }
 
     pub fn is_primary_key(self) -> bool {
@@ -75,7 +75,7 @@ impl<'a> TableColumn<'a> {
     /// The columns from which this generated column is computed.
     pub(super) fn list_generation_inputs(self) -> Vec<Self> {
         let expression = self.get_schema().generation.as_deref().and_then(parse_expression);
-        let columns = expression.map(|own| own.list_columns()).unwrap_or_default();
+        let columns = expression.map(|expression| expression.list_columns()).unwrap_or_default();
         let find_column = |node: &Node| match &node.kind {
             NodeKind::Column(name) => self.table.find_column(name.last()?),
             _ => None,
@@ -86,7 +86,7 @@ impl<'a> TableColumn<'a> {
     pub fn is_identifier(self, schema: &Schema) -> bool {
         let value_type = &self.get_schema().value_type;
         let mut unique_indexes = self.table.indexes.iter().filter(|index| index.is_unique);
-        value_type.as_ref().is_some_and(|own| *own.get_scalar_type() == Type::Uuid)
+        value_type.as_ref().is_some_and(|value_type| *value_type.get_scalar_type() == Type::Uuid)
             || schema.access.has_link_from(self)
             || schema.access.has_link_to(self)
             || self.has_foreign_key()
@@ -159,15 +159,15 @@ impl<'a> References<'a> {
     pub(super) fn find_parent(&self, column: TableColumn<'a>) -> Option<Option<TableColumn<'a>>> {
         let mut reached = vec![column];
         let mut index = 0;
-        while let Some(&own) = reached.get(index) {
-            if let Some(&parent) = self.columns.get(&own.get_identity()) {
+        while let Some(&candidate) = reached.get(index) {
+            if let Some(&parent) = self.columns.get(&candidate.get_identity()) {
                 return Some(parent);
             }
-            if index > 0 && own.has_foreign_key() {
+            if index > 0 && candidate.has_foreign_key() {
                 return Some(None);
             }
             for &(from, to) in &self.copies {
-                reached.extend((from == own && !reached.contains(&to)).then_some(to));
+                reached.extend((from == candidate && !reached.contains(&to)).then_some(to));
             }
             index += 1;
         }

@@ -61,8 +61,8 @@ impl<'a> Write<'a> {
             },
             Expr::Column(source) if reach.public_relations.contains(&source.source) => true,
             // The row's own restriction is checked with its relation.
-            Expr::Column(own) => is_unrelated(Origin::Column(
-                self.statement.get_table_column(*own),
+            Expr::Column(column) => is_unrelated(Origin::Column(
+                self.statement.get_table_column(*column),
                 RowSource::Unknown,
             )),
             // Repeated calls step through the keys.
@@ -93,10 +93,10 @@ impl<'a> Write<'a> {
             for result in list_results(value) {
                 result.visit(&mut |inner| {
                     let from = match inner {
-                        Expr::Column(own)
-                            if facts.is_lenient || !facts.claim_columns.contains(own) =>
+                        Expr::Column(column)
+                            if facts.is_lenient || !facts.claim_columns.contains(column) =>
                         {
-                            Some(self.statement.get_table_column(*own))
+                            Some(self.statement.get_table_column(*column))
                         }
                         Expr::Parameter(index) if !facts.is_lenient => {
                             match facts.parameters.get(index) {
@@ -111,7 +111,9 @@ impl<'a> Write<'a> {
             }
         }
         let column_count = self.statement.relations[0].table.columns.len();
-        for to in (0..column_count).map(|own| self.get_column(own)).filter(|_| !facts.is_lenient) {
+        for to in
+            (0..column_count).map(|index| self.get_column(index)).filter(|_| !facts.is_lenient)
+        {
             to.list_generation_inputs().into_iter().for_each(|from| add_copy(from, to));
         }
     }
@@ -127,12 +129,15 @@ impl<'a> Write<'a> {
         let values = self.values.iter();
         // The exemption of a polymorphic reference includes its type.
         let exempt_columns = (0..target.table.columns.len())
-            .filter(|&own| access.annotations.unrestricted.has_column(target, own))
-            .flat_map(|own| {
-                [Some(self.get_column(own)), schema.access.find_type_column(self.get_column(own))]
+            .filter(|&index| access.annotations.unrestricted.has_column(target, index))
+            .flat_map(|index| {
+                [
+                    Some(self.get_column(index)),
+                    schema.access.find_type_column(self.get_column(index)),
+                ]
             });
-        let exempt_columns = Vec::from_iter(exempt_columns.flatten().map(|own| own.index));
-        let values = values.filter(|(own, _)| !exempt_columns.contains(own));
+        let exempt_columns = Vec::from_iter(exempt_columns.flatten().map(|column| column.index));
+        let values = values.filter(|(item, _)| !exempt_columns.contains(item));
         let free_values: Vec<_> = (values
             .filter(|(column, value)| self.is_chosen_by_device(*column, value, writable)))
         .map(|(column, value)| FreeValue {
@@ -179,10 +184,13 @@ impl<'a> Write<'a> {
         facts: &Facts<'a>,
     ) -> Option<(TableColumn<'a>, Vec<Equality<'a>>)> {
         let (schema, target) = (self.statement.schema, &self.statement.relations[0]);
-        let columns = key.columns.iter().filter_map(|(own, _)| target.table.find_column(own));
-        let columns = Vec::from_iter(columns.map(|own| self.get_column(own)));
+        let columns = key.columns.iter().filter_map(|(item, _)| target.table.find_column(item));
+        let columns = Vec::from_iter(columns.map(|column| self.get_column(column)));
         let find_value = |column: TableColumn| {
-            self.values.iter().find(|(own, _)| *own == column.index).map(|(_, value)| value)
+            self.values
+                .iter()
+                .find(|(candidate, _)| *candidate == column.index)
+                .map(|(_, value)| value)
         };
         // Where each column's value comes from, if it is restricted.
         let find_row = |column: TableColumn<'a>| {
@@ -204,9 +212,9 @@ impl<'a> Write<'a> {
             columns.contains(&free.column)
                 && !free.new_key.is_some_and(|key| free.column.refers_to(key))
         });
-        let free = Vec::from_iter(free.map(|own| own.column));
+        let free = Vec::from_iter(free.map(|free| free.column));
         let restricted =
-            Vec::from_iter(columns.iter().filter_map(|&own| Some((own, find_row(own)?))));
+            Vec::from_iter(columns.iter().filter_map(|&column| Some((column, find_row(column)?))));
         let parent = schema.tables.iter().find(|table| table.name == key.referenced_table);
         let find_parent_column = |column: TableColumn| {
             let (_, name) =
@@ -261,7 +269,7 @@ impl<'a> FreeValue<'a> {
             (Some(Some(parent)), Some(key)) if parent == key || self.column.refers_to(key) => {
                 Ok(())
             }
-            (Some(parent), _) => Err(self.create_problem(parent.map(|own| &own.table.name))),
+            (Some(parent), _) => Err(self.create_problem(parent.map(|parent| &parent.table.name))),
         }
     }
 

@@ -48,7 +48,7 @@ pub(crate) fn check_mutation_access<'a>(
         let mut arguments = write.arguments.iter().flatten();
         is_restricted((write, facts))
             || !facts.relations.is_empty()
-            || arguments.any(|own| write.statement.find_origin(own, facts).is_some())
+            || arguments.any(|argument| write.statement.find_origin(argument, facts).is_some())
     };
     // The update of an upsert precedes its insert, and the two are one statement.
     let is_upsert = |index: usize| writes[index].statement.excluded.is_some();
@@ -159,7 +159,7 @@ impl<'a> Write<'a> {
 
     fn is_call_restricted(&self, facts: &Facts<'a>) -> bool {
         let has_origin = |call: &Vec<Expr>| {
-            call.iter().any(|own| self.statement.find_origin(own, facts).is_some())
+            call.iter().any(|item| self.statement.find_origin(item, facts).is_some())
         };
         facts.has_role
             || self.arguments.iter().all(has_origin)
@@ -195,31 +195,31 @@ impl<'a> Write<'a> {
     /// Whether the outcome can depend on more of an existing row than its identifiers.
     fn can_reveal_values(&self) -> bool {
         let statement = &self.statement;
-        let is_identifier = |own: &Expr| match own {
+        let is_identifier = |expr: &Expr| match expr {
             Expr::Column(column) => {
                 statement.get_table_column(*column).is_identifier(statement.schema)
             }
             other => matches!(other, Expr::Parameter(_)),
         };
-        let is_lookup = |own: &Expr| {
-            matches!(own, Expr::Exists(_))
-                || own
+        let is_lookup = |expr: &Expr| {
+            matches!(expr, Expr::Exists(_))
+                || expr
                     .iter_equal_sides()
                     .any(|(left, right)| is_identifier(left) && is_identifier(right))
         };
-        let is_compared = |own: &Expr| match own {
-            Expr::Column(column) if !is_identifier(own) => {
+        let is_compared = |expr: &Expr| match expr {
+            Expr::Column(column) if !is_identifier(expr) => {
                 statement.get_table_column(*column).get_schema().is_constrained_by_others
             }
             _ => false,
         };
-        let is_revealing = |(_, own): &(usize, Expr)| {
-            own.can_fail()
-                || own.contains(is_compared)
-                || (contains_unknown(own) && statement.relations.len() > 1)
+        let is_revealing = |(_, item): &(usize, Expr)| {
+            item.can_fail()
+                || item.contains(is_compared)
+                || (contains_unknown(item) && statement.relations.len() > 1)
         };
         matches!(self.action, Action::Update | Action::Call)
-            || !statement.subqueries.iter().flat_map(|own| &own.conjuncts).all(is_lookup)
+            || !statement.subqueries.iter().flat_map(|subquery| &subquery.conjuncts).all(is_lookup)
             || self.values.iter().any(is_revealing)
             || !statement.block.conjuncts.iter().all(is_lookup)
     }
@@ -232,7 +232,7 @@ impl<'a> Write<'a> {
             return true;
         }
         let target = &self.statement.relations[0].table.name;
-        self.action != Action::Delete && read.any(|own| own.table.name == *target)
+        self.action != Action::Delete && read.any(|candidate| candidate.table.name == *target)
     }
 
     /// One column of a composite key does not identify the row.
@@ -240,7 +240,7 @@ impl<'a> Write<'a> {
         let column = *self.statement.relations.first()?.table.primary_key.first()?;
         let (Action::Insert, [key]) = (self.action, self.key.as_slice()) else { return None };
         // Unlike `key`, the value has no assignment cast, which fails instead of truncating.
-        let (_, value) = self.values.iter().find(|(own, _)| *own == column)?;
+        let (_, value) = self.values.iter().find(|(candidate, _)| *candidate == column)?;
         let index = [key, value].into_iter().find_map(find_injective_parameter)?;
         Some((index, self.get_column(column)))
     }

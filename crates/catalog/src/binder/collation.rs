@@ -105,13 +105,16 @@ impl Binder<'_> {
 
     /// Whether only texts with equal bytes are equal under `derivation`.
     pub fn is_deterministic(&self, derivation: &Derivation) -> bool {
-        self.find_collation(&derivation.get_name()).is_some_and(|own| own.is_deterministic)
+        self.find_collation(&derivation.get_name())
+            .is_some_and(|collation| collation.is_deterministic)
     }
 
     pub(super) fn has_nondeterministic_column(&self) -> bool {
         let columns = self.relations.iter().flat_map(|relation| &relation.table.columns);
         let mut names = columns.filter_map(|column| column.collation.as_ref());
-        names.any(|name| self.find_collation(name).is_some_and(|own| !own.is_deterministic))
+        names.any(|name| {
+            self.find_collation(name).is_some_and(|collation| !collation.is_deterministic)
+        })
     }
 
     fn find_collation(&self, name: &QualifiedName) -> Option<&CollationSchema> {

@@ -103,11 +103,12 @@ impl Binder<'_> {
     ) -> Result<Typed> {
         let derivation = Derivation::combine(&arguments);
         let mut numbered_indexes = Vec::new();
-        let mut types = arguments.iter().filter_map(|own| own.value_type.as_ref());
-        let has_char = types.any(|own| matches!(own.get_scalar_type(), Type::Char(_)));
+        let mut types = arguments.iter().filter_map(|argument| argument.value_type.as_ref());
+        let has_char = types.any(|item| matches!(item.get_scalar_type(), Type::Char(_)));
         let is_built_in = resolve_function(name, &vec![None; arguments.len()]).is_some();
-        let overloads =
-            || self.schema.overloads.iter().filter(|own| own.name == get_lookup_name(name));
+        let overloads = || {
+            self.schema.overloads.iter().filter(|overload| overload.name == get_lookup_name(name))
+        };
         let is_overloaded = self.schema.iter_routines(name).count() + usize::from(is_built_in) > 1
             || overloads().any(Overload::has_only_native_types);
         let has_domain_overload = overloads().any(|overload| overload.has_domain);
@@ -148,23 +149,26 @@ impl Binder<'_> {
         let has_literal = |sql: &str, word: &str| sql.to_lowercase().contains(&quote_literal(word));
         if let Some(word) = CLOCK_LITERALS
             .iter()
-            .find(|own| has_literal(&sql, own) && !has_literal(&resolution.sql, own))
+            .find(|literal| has_literal(&sql, literal) && !has_literal(&resolution.sql, literal))
         {
             return Err(refuse(format!("'{word}' would keep the time of the deployment")));
         }
 
         let mut argument_types = Vec::from_iter(
-            arguments.iter().map(|own| own.value_type.as_ref().map(Type::strip_modifier)),
+            arguments.iter().map(|argument| argument.value_type.as_ref().map(Type::strip_modifier)),
         );
         for (&index, inferred) in numbered_indexes.iter().zip(resolution.argument_types) {
             argument_types[index].get_or_insert(inferred);
         }
-        let argument_types =
-            Vec::from_iter(argument_types.into_iter().map(|own| own.unwrap_or(Type::Text(None))));
+        let argument_types = Vec::from_iter(
+            argument_types
+                .into_iter()
+                .map(|argument_type| argument_type.unwrap_or(Type::Text(None))),
+        );
         let arguments = arguments
             .into_iter()
             .zip(&argument_types)
-            .map(|(own, target)| self.coerce(own, target));
+            .map(|(item, target)| self.coerce(item, target));
         let mut call = SqlCall {
             template: parse_template(&resolution.sql, &numbered_indexes),
             arguments: arguments.collect::<Result<_>>()?,
@@ -205,7 +209,7 @@ impl Binder<'_> {
                 format!("the expression of the generated column {} cannot be parsed", schema.name);
             Problem::new(line, message, "leave the column out, or write its expression")
         })?;
-        node.visit_mut(&mut |own| own.line = line);
+        node.visit_mut(&mut |item| item.line = line);
         self.namespaces.push(Namespace {
             relations: vec![column.source],
             columns: self.list_columns(column.source),

@@ -13,11 +13,12 @@ impl Binder<'_> {
     pub fn add_formula(&mut self, formula: Formula, value_type: Type) -> Expr {
         let formulas = self.formulas.get_or_insert_default();
         let declared_count = self.parameter_types.len() - formulas.len();
-        let index = formulas.iter().position(|own| *own == formula).unwrap_or_else(|| {
-            self.parameter_types.push(Some(value_type));
-            formulas.push(formula);
-            formulas.len() - 1
-        });
+        let index =
+            formulas.iter().position(|candidate| *candidate == formula).unwrap_or_else(|| {
+                self.parameter_types.push(Some(value_type));
+                formulas.push(formula);
+                formulas.len() - 1
+            });
         Expr::Parameter(declared_count + index)
     }
 
@@ -29,8 +30,8 @@ impl Binder<'_> {
         line: usize,
     ) -> Result<Option<Typed>> {
         use Type::{Date, Interval, Timestamp, TimestampTz};
-        let types = Vec::from_iter(arguments.iter().map(|own| own.value_type.as_ref()));
-        if self.formulas.is_none() || arguments.iter().any(|own| own.expr.has_column()) {
+        let types = Vec::from_iter(arguments.iter().map(|argument| argument.value_type.as_ref()));
+        if self.formulas.is_none() || arguments.iter().any(|argument| argument.expr.has_column()) {
             return Ok(None);
         }
         let is_overloaded = |binder: &Self| {

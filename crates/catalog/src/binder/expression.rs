@@ -96,10 +96,10 @@ impl Binder<'_> {
                 Ok(Typed::create_parameter(*index, self.parameter_types[*index].clone(), line))
             }
             NodeKind::Null => create_literal(Value::Null),
-            NodeKind::TypedNull(own, collation) => Ok(Typed {
+            NodeKind::TypedNull(item, collation) => Ok(Typed {
                 collation: Derivation::from_name(collation.as_ref()),
-                is_varchar: matches!(own.get_scalar_type(), Type::Text(Some(_))),
-                ..Typed::new(Expr::Literal(Value::Null, own.clone()), own.clone(), line)
+                is_varchar: matches!(item.get_scalar_type(), Type::Text(Some(_))),
+                ..Typed::new(Expr::Literal(Value::Null, item.clone()), item.clone(), line)
             }),
             NodeKind::String(text) => create_literal(Value::Text(text.as_str().into())),
             NodeKind::Number(digits) => bind_number(digits, line),
@@ -222,7 +222,9 @@ impl Binder<'_> {
         let (name, line) = (operator.to_sql(), right.line);
         let format_sql = |operands: &[String]| operands.join(&format!(" {name} "));
         let mut operands = [left, right];
-        self.unify_time_types(&mut operands, |own, all| own.is_overloaded(name, all, format_sql))?;
+        self.unify_time_types(&mut operands, |item, all| {
+            item.is_overloaded(name, all, format_sql)
+        })?;
         let resolution = self.resolve_comparison(operator, &operands[0], &operands[1]);
         let resolution = self.exclude_overload(resolution, name, &operands, format_sql);
         if resolution.is_err() && self.can_delegate() {
@@ -350,8 +352,8 @@ impl Binder<'_> {
     /// Gives the `items` of IN their common type with `operand`, if that is `text` or `char(n)`.
     fn unify_strings(&mut self, operand: &Typed, items: Vec<Typed>) -> Result<Vec<Typed>> {
         // The first type wins, but a citext gives way to a text.
-        let types = [operand].into_iter().chain(&items).filter_map(|own| own.value_type.clone());
-        let common_type = types.into_iter().find(|own| !own.is_citext());
+        let types = [operand].into_iter().chain(&items).filter_map(|item| item.value_type.clone());
+        let common_type = types.into_iter().find(|item| !item.is_citext());
         match common_type {
             Some(Type::Text(_)) => (items.into_iter())
                 .map(|item| {
@@ -395,7 +397,7 @@ impl Binder<'_> {
         }
         let target = self.resolve_type(type_name, line).and_then(|target| {
             let domain = self.schema.find_type(&type_name.name).filter(|_| !self.is_mutation());
-            if domain.is_some_and(|own| own.type_modifier.is_some()) {
+            if domain.is_some_and(|domain| domain.type_modifier.is_some()) {
                 let message = format!("the cast to {} is not supported", type_name.to_sql());
                 return Err(Problem::unsupported(line, message, "cast to its base type"));
             }
@@ -457,8 +459,10 @@ impl Binder<'_> {
             },
             false => self.coerce_or_defer(operand, &target, None)?,
         };
-        let is_varchar =
-            type_name.name.last().is_some_and(|own| own == "varchar" || own == "character varying");
+        let is_varchar = type_name
+            .name
+            .last()
+            .is_some_and(|candidate| candidate == "varchar" || candidate == "character varying");
         Ok(Typed { collation, is_varchar, declared_type, ..Typed::new(expr, target, line) })
     }
 
@@ -552,7 +556,10 @@ impl Binder<'_> {
 
 /// Whether the common type of `operands` is `varchar`. Between that and `text`, the first one wins.
 fn has_varchar_type<'a>(operands: impl IntoIterator<Item = &'a Typed>) -> bool {
-    operands.into_iter().find(|own| own.value_type.is_some()).is_some_and(|own| own.is_varchar)
+    operands
+        .into_iter()
+        .find(|operand| operand.value_type.is_some())
+        .is_some_and(|operand| operand.is_varchar)
 }
 
 fn get_collation_use(function: Function) -> Option<CollationUse> {

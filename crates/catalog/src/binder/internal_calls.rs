@@ -43,10 +43,11 @@ impl Binder<'_> {
 
     /// A device predicts it as `json_build_object`, whose own text would have spaces.
     fn delegate_json_row(&mut self, arguments: Vec<Typed>, line: usize) -> Result<Typed> {
-        let keys = Vec::from_iter(arguments.iter().step_by(2).map(|own| match &own.expr {
-            Expr::Literal(Value::Text(key), _) => serde_json::Value::from(&**key),
-            _ => serde_json::Value::Null,
-        }));
+        let keys =
+            Vec::from_iter(arguments.iter().step_by(2).map(|argument| match &argument.expr {
+                Expr::Literal(Value::Text(key), _) => serde_json::Value::from(&**key),
+                _ => serde_json::Value::Null,
+            }));
         self.delegate("json_build_object", arguments, line, |operands| {
             let members =
                 keys.iter().zip(operands.iter().skip(1).step_by(2)).map(|(key, value)| {

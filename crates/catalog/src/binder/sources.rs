@@ -42,8 +42,8 @@ pub(super) struct NamedValue {
 }
 
 fn create_unknown(value_type: Option<Type>, line: usize) -> Typed {
-    value_type.map_or(Typed::create_unknown(line), |own| {
-        Typed::new(Expr::Literal(Value::Unknown, own.clone()), own, line)
+    value_type.map_or(Typed::create_unknown(line), |value_type| {
+        Typed::new(Expr::Literal(Value::Unknown, value_type.clone()), value_type, line)
     })
 }
 
@@ -118,11 +118,11 @@ impl Binder<'_> {
             }
             let Typed { expr, value_type, .. } = self.bind(argument)?;
             let (index, value_type) = match (expr, value_type) {
-                (Expr::Parameter(index), Some(own @ Type::Array(_))) if json_type.is_none() => {
-                    (index, own.get_scalar_type().clone())
+                (Expr::Parameter(index), Some(item @ Type::Array(_))) if json_type.is_none() => {
+                    (index, item.get_scalar_type().clone())
                 }
-                (Expr::Parameter(index), Some(own)) if json_type.as_ref() == Some(&own) => {
-                    (index, own)
+                (Expr::Parameter(index), Some(item)) if json_type.as_ref() == Some(&item) => {
+                    (index, item)
                 }
                 _ => {
                     let message = format!(
@@ -157,8 +157,8 @@ impl Binder<'_> {
                     NodeKind::Cast(Node { kind: NodeKind::Null, line }.into(), type_name.clone());
                 let value_type = self.bind(&Node { kind, line })?.value_type;
                 // PostgreSQL rounds a value for a type modifier.
-                let value_type =
-                    value_type.filter(|own| type_name.modifiers.is_empty() && !own.is_opaque());
+                let value_type = value_type
+                    .filter(|value_type| type_name.modifiers.is_empty() && !value_type.is_opaque());
                 columns.push((
                     name.clone(),
                     ElementColumn::Member(name.as_str().into()),
@@ -171,13 +171,15 @@ impl Binder<'_> {
                 .has_ordinality
                 .then(|| ("ordinality".to_owned(), ElementColumn::Ordinality, Some(Type::Int8))),
         );
-        columns.iter_mut().zip(&table.columns).for_each(|(own, (name, _))| own.0 = name.clone());
+        columns.iter_mut().zip(&table.columns).for_each(|(item, (name, _))| item.0 = name.clone());
         let mut source = ElementSource { parameters, columns: Vec::new(), is_counted: false };
         let values = columns.into_iter().map(|(name, column, value_type)| {
             let parameter = Expr::Parameter(FIRST_ELEMENT_PARAMETER + source.columns.len());
-            source.columns.extend(value_type.clone().map(|own| (column, own)));
+            source.columns.extend(value_type.clone().map(|value_type| (column, value_type)));
             match value_type {
-                Some(own) if self.is_device_form => (name, Typed::new(parameter, own, line)),
+                Some(value_type) if self.is_device_form => {
+                    (name, Typed::new(parameter, value_type, line))
+                }
                 value_type => (name, create_unknown(value_type, line)),
             }
         });
@@ -215,14 +217,16 @@ impl Binder<'_> {
         if let NodeKind::Parameter(index) = limit.kind {
             self.parameter_types[index].get_or_insert(Type::Int8);
         }
-        let joins =
-            block.relations.iter().flat_map(|&own| self.relations[own].left_join.iter().flatten());
+        let joins = block
+            .relations
+            .iter()
+            .flat_map(|&relation| self.relations[relation].left_join.iter().flatten());
         let mut expressions =
-            outputs.iter().map(|(_, own)| &own.expr).chain(&block.conjuncts).chain(joins);
-        let can_fail = expressions
-            .any(|own| contains_unknown(own) || own.has_column() && own.can_fail())
-            || (self.blocks[block_count..].iter().flat_map(|own| &own.conjuncts))
-                .any(|own| contains_unknown(own) || own.has_column() && own.can_fail());
+            outputs.iter().map(|(_, item)| &item.expr).chain(&block.conjuncts).chain(joins);
+        let can_fail = expressions.any(|expression| {
+            contains_unknown(expression) || expression.has_column() && expression.can_fail()
+        }) || (self.blocks[block_count..].iter().flat_map(|block| &block.conjuncts))
+            .any(|item| contains_unknown(item) || item.has_column() && item.can_fail());
         let is_join = matches!(limit.kind, NodeKind::Null)
             && !select.may_group()
             && !select.is_distinct
@@ -261,7 +265,7 @@ impl Binder<'_> {
                 NodeKind::Call(name, arguments) if name.starts_with(char::is_alphabetic) => {
                     let is_known = STABLE_FUNCTIONS.contains(&&**name)
                         || [None, Some(Type::Text(None)), Some(Type::Int4)].into_iter().any(
-                            |own| resolve_function(name, &vec![own; arguments.len()]).is_some(),
+                            |item| resolve_function(name, &vec![item; arguments.len()]).is_some(),
                         );
                     let is_built_in = self.schema.iter_routines(name).next().is_none();
                     names.extend(
@@ -288,9 +292,12 @@ impl Binder<'_> {
         let (column, qualifier) = name.split_last()?;
         for names in self.namespaces.iter().rev() {
             let has_table = match qualifier {
-                [] => names.columns.iter().any(|own| *self.get_column(*own).name == **column),
+                [] => names
+                    .columns
+                    .iter()
+                    .any(|candidate| *self.get_column(*candidate).name == **column),
                 [.., alias] => {
-                    names.relations.iter().any(|&own| self.relations[own].alias == *alias)
+                    names.relations.iter().any(|&relation| self.relations[relation].alias == *alias)
                 }
             };
             if has_table {
@@ -299,12 +306,12 @@ impl Binder<'_> {
             let mut values = names
                 .values
                 .iter()
-                .filter(|own| qualifier.is_empty() || qualifier == [own.alias.as_str()]);
-            if let Some(value) = values.clone().find(|own| own.name == *column) {
+                .filter(|value| qualifier.is_empty() || qualifier == [value.alias.as_str()]);
+            if let Some(value) = values.clone().find(|value| value.name == *column) {
                 return Some(Typed { line, ..value.typed.clone() });
             }
             // An outer table with that alias is hidden, and a column without a name is none that the binder knows.
-            if values.any(|own| !qualifier.is_empty() || own.name.is_empty()) {
+            if values.any(|value| !qualifier.is_empty() || value.name.is_empty()) {
                 return Some(Typed::create_unknown(line));
             }
         }
@@ -314,9 +321,9 @@ impl Binder<'_> {
     /// The columns of such items that `qualifier.*`, or `*` if `qualifier` is empty, stands for.
     pub(super) fn list_values(&self, qualifier: &[String]) -> Vec<(Option<String>, Typed)> {
         let values = self.namespaces.last().into_iter().flat_map(|names| &names.values);
-        let values = values.filter(|own| {
-            !own.is_synonym && (qualifier.is_empty() || qualifier == [own.alias.as_str()])
+        let values = values.filter(|value| {
+            !value.is_synonym && (qualifier.is_empty() || qualifier == [value.alias.as_str()])
         });
-        values.map(|own| (Some(own.name.clone()), own.typed.clone())).collect()
+        values.map(|value| (Some(value.name.clone()), value.typed.clone())).collect()
     }
 }

@@ -15,14 +15,14 @@ impl Binder<'_> {
         let schema = self.schema;
         let routines = schema.iter_routines(name);
         let routines =
-            Vec::from_iter(routines.filter(|own| own.arguments.len() >= arguments.len()));
+            Vec::from_iter(routines.filter(|routine| routine.arguments.len() >= arguments.len()));
         for (position, argument) in arguments.iter().enumerate() {
             let (argument_name, value) = match &argument.kind {
-                NodeKind::NamedArgument(own, value) => (Some(own), &value.kind),
+                NodeKind::NamedArgument(item, value) => (Some(item), &value.kind),
                 value => (None, value),
             };
             let mut types = routines.iter().filter_map(|routine| match argument_name {
-                Some(name) => routine.arguments.iter().find(|(own, _)| own == name),
+                Some(name) => routine.arguments.iter().find(|(candidate, _)| candidate == name),
                 None => routine.arguments.get(position),
             });
             if let (NodeKind::Parameter(index), Some((_, first))) = (value, types.next())
@@ -71,7 +71,7 @@ pub(crate) fn replace_excluded(expr: &mut Expr, excluded: usize, values: &[(usiz
         if let Expr::Column(ColumnRef { source, column }) = *leaf
             && source == excluded
         {
-            let value = values.iter().find(|(own, _)| *own == column);
+            let value = values.iter().find(|(candidate, _)| *candidate == column);
             *leaf = value.map_or_else(|| Typed::create_unknown(1).expr, |(_, value)| value.clone());
         }
     });

@@ -50,7 +50,7 @@ impl<'a> Composer<'_, 'a> {
         let rows = self.compile_parts(&mut block, is_outermost)?;
         let columns = rows.columns.into_iter().zip(&block.inputs);
         let columns =
-            columns.map(|(own, input)| ColumnSchema { name: input.name.as_str().into(), ..own });
+            columns.map(|(item, input)| ColumnSchema { name: input.name.as_str().into(), ..item });
         let table =
             TableSchema::from_columns(QualifiedName::new("", TABLE_NAME), columns.collect());
         let mut layout = RowLayout { table, ranks: vec![None; block.inputs.len()] };
@@ -60,7 +60,7 @@ impl<'a> Composer<'_, 'a> {
             layout.table.columns.push(ColumnSchema::new("".into(), Type::Bytes, true, None));
         }
         let outer_rules = self.definition.access_rules;
-        let restrictions = self.queries[first_query..].iter().map(|own| own.restriction);
+        let restrictions = self.queries[first_query..].iter().map(|query| query.restriction);
         self.definition.access_rules.outer_restriction =
             restrictions.fold(outer_rules.outer_restriction, Ord::max);
         let mut subqueries = Vec::new();
@@ -69,14 +69,14 @@ impl<'a> Composer<'_, 'a> {
             let has_row = block
                 .grouping
                 .as_ref()
-                .is_some_and(|own| own.keys.is_empty() && own.having.is_none())
+                .is_some_and(|grouping| grouping.keys.is_empty() && grouping.having.is_none())
                 && block.limit.is_none()
                 && block.offset.is_none();
-            layout.table.columns.extend(columns.into_iter().enumerate().map(|(column, own)| {
+            layout.table.columns.extend(columns.into_iter().enumerate().map(|(column, item)| {
                 ColumnSchema {
                     name: format_subquery_column(index, column).into(),
-                    is_nullable: own.is_nullable || !has_row,
-                    ..own
+                    is_nullable: item.is_nullable || !has_row,
+                    ..item
                 }
             }));
             subqueries.push(Subquery { block, key: subquery.key });
@@ -87,7 +87,7 @@ impl<'a> Composer<'_, 'a> {
             block.is_grouped().then(|| self.bind_grouping(&block, &mut layout)).transpose()?;
         let windows = block.windows.iter().enumerate();
         let windows = windows
-            .map(|(index, own)| self.bind_window(&mut layout, index, own))
+            .map(|(index, item)| self.bind_window(&mut layout, index, item))
             .collect::<Result<_>>()?;
         let (select, mut columns, mut schemas) = (&block.select, Vec::new(), Vec::new());
         let mut distinct = select.distinct_on.clone();
@@ -156,7 +156,7 @@ impl<'a> Composer<'_, 'a> {
             binder.bind(node).map_err(|problem| Problem { fix: DEVICE_FIX.into(), ..problem })?;
         let claims = self.definition.get_access().claims;
         let needs_server = typed.expr.contains(|expr| match expr {
-            Expr::Parameter(index) => claims.iter().any(|own| &own.0 == index),
+            Expr::Parameter(index) => claims.iter().any(|claim| &claim.0 == index),
             // A new label changes an enum's order, and only parts follow that.
             Expr::Compare { comparison, .. }
                 if matches!(comparison.operand_type, Type::Enum(_)) =>
@@ -242,8 +242,8 @@ impl<'a> Composer<'_, 'a> {
         let input_column_count = layout.table.columns.len();
         let keys = self.bind_keys(layout, &block.select.group_by)?;
         let mut aggregates = Vec::new();
-        for (index, own) in block.aggregates.iter().enumerate() {
-            let (aggregate, column) = self.bind_aggregate(layout, own)?;
+        for (index, item) in block.aggregates.iter().enumerate() {
+            let (aggregate, column) = self.bind_aggregate(layout, item)?;
             aggregates.push(aggregate);
             layout
                 .table
@@ -257,38 +257,41 @@ impl<'a> Composer<'_, 'a> {
     pub(super) fn bind_aggregate(
         &mut self,
         layout: &RowLayout,
-        own: &syntax::Aggregate,
+        own_aggregate: &syntax::Aggregate,
     ) -> Result<(Aggregate, ColumnSchema)> {
         let (function, argument, column) =
-            self.bind_node(layout, &own.arguments[0], |binder, typed| {
-                bind_argument(binder, &own.name, typed)
+            self.bind_node(layout, &own_aggregate.arguments[0], |binder, typed| {
+                bind_argument(binder, &own_aggregate.name, typed)
             })?;
         // Such an aggregate sorts by its argument before the conversion to JSON.
-        let is_converted = own.is_distinct && own.name.starts_with("json");
-        if own.is_distinct && !is_converted {
-            self.bind_keys(layout, &own.arguments)?;
+        let is_converted = own_aggregate.is_distinct && own_aggregate.name.starts_with("json");
+        if own_aggregate.is_distinct && !is_converted {
+            self.bind_keys(layout, &own_aggregate.arguments)?;
         }
-        for item in own.order_by.iter().filter(|_| is_converted) {
+        for item in own_aggregate.order_by.iter().filter(|_| is_converted) {
             self.bind_node(layout, &item.node, check_distinct_json)?;
         }
-        let separator =
-            self.bind_optional(layout, &own.arguments.get(1).cloned(), &Type::Text(None))?;
-        let order = match own.is_order_implied {
-            true => own
+        let separator = self.bind_optional(
+            layout,
+            &own_aggregate.arguments.get(1).cloned(),
+            &Type::Text(None),
+        )?;
+        let order = match own_aggregate.is_order_implied {
+            true => own_aggregate
                 .order_by
                 .chunks(1)
                 .map_while(|item| self.bind_order(layout, item).ok())
                 .flatten()
                 .collect(),
-            false => self.bind_order(layout, &own.order_by)?,
+            false => self.bind_order(layout, &own_aggregate.order_by)?,
         };
         let aggregate = Aggregate {
             function,
             arguments: [argument].into_iter().chain(separator).collect(),
             result_type: column.value_type.clone().expect("an aggregate has a type"),
-            filter: self.bind_optional(layout, &own.filter, &Type::Bool)?,
+            filter: self.bind_optional(layout, &own_aggregate.filter, &Type::Bool)?,
             order,
-            is_distinct: own.is_distinct,
+            is_distinct: own_aggregate.is_distinct,
         };
         Ok((aggregate, column))
     }

@@ -49,7 +49,7 @@ impl<'a> Composer<'_, 'a> {
         }
         let columns = values
             .into_iter()
-            .map(|own| self.add_column(&mut branches, own))
+            .map(|value| self.add_column(&mut branches, value))
             .collect::<Result<_>>()?;
         let mut mixed_inputs = Vec::new();
         for index in ranked_inputs {
@@ -61,7 +61,7 @@ impl<'a> Composer<'_, 'a> {
                 branch.block.columns.push(rank.unwrap_or(Expr::Literal(Value::Null, Type::Bytes)));
             }
         }
-        let input = BlockInput::Union(branches.into_iter().map(|own| own.block).collect());
+        let input = BlockInput::Union(branches.into_iter().map(|branch| branch.block).collect());
         Ok(PartRows { input, columns, mixed_inputs })
     }
 
@@ -72,7 +72,7 @@ impl<'a> Composer<'_, 'a> {
         branch: &Select,
     ) -> Result<LoweredBlock<'a>> {
         let nodes = Vec::from_iter(
-            block.inputs.iter().map(|own| substitute_columns(&own.node, alias, branch)),
+            block.inputs.iter().map(|input| substitute_columns(&input.node, alias, branch)),
         );
         let mut select = branch.clone();
         let is_single_group = select.is_grouped() && select.group_by.is_empty();
@@ -126,8 +126,9 @@ impl<'a> Composer<'_, 'a> {
                 "a device cannot convert this column of the branches of UNION to one type";
             Problem::new(line, message, "cast it to the same type in each branch")
         };
-        let types = Vec::from_iter(values.iter().map(|own| own.value_type.clone()));
-        let same_type = types[0].clone().filter(|_| types.iter().all(|own| *own == types[0]));
+        let types = Vec::from_iter(values.iter().map(|value| value.value_type.clone()));
+        let same_type =
+            types[0].clone().filter(|_| types.iter().all(|candidate| *candidate == types[0]));
         let value_type =
             same_type.or_else(|| find_common_type(&types)).ok_or_else(create_problem)?;
         let collation = Derivation::combine(&values).get_name();
@@ -145,7 +146,7 @@ impl<'a> Composer<'_, 'a> {
                 .columns
                 .push(binder.coerce(value, &value_type).map_err(|_| create_problem())?);
         }
-        let is_nullable = branches.iter().any(|own| own.columns[index].is_nullable);
+        let is_nullable = branches.iter().any(|branch| branch.columns[index].is_nullable);
         let opaque_type =
             branches.iter().find_map(|branch| branch.columns[index].opaque_type.clone());
         Ok(ColumnSchema {

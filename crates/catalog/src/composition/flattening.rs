@@ -119,8 +119,8 @@ impl FlatFrom {
         item: &FromItem,
         select: &Select,
     ) -> Option<Replacement> {
-        let is_limited = select.limit.as_ref().is_some_and(|own| {
-            !own.is_number("1") || !Joins::new(schema, select).has_one_row_at_most()
+        let is_limited = select.limit.as_ref().is_some_and(|limit| {
+            !limit.is_number("1") || !Joins::new(schema, select).has_one_row_at_most()
         });
         if is_limited
             || select.is_grouped()
@@ -132,19 +132,20 @@ impl FlatFrom {
         }
         let conjuncts = list_on_conjuncts(item)
             .into_iter()
-            .map(|own| substitute_columns(own, item.get_alias(), select));
+            .map(|on_conjunct| substitute_columns(on_conjunct, item.get_alias(), select));
         let conjuncts = select.condition.iter().cloned().chain(conjuncts);
         let (columns, line) = (select.list_values().into_iter().cloned(), item.line);
         if !item.is_left_join {
-            let has_subquery = select.from.iter().any(|own| own.subquery.is_some());
+            let has_subquery = select.from.iter().any(|item| item.subquery.is_some());
             if self.has_single_item {
                 self.order_by.clone_from(&select.order_by);
             } else if has_subquery || (select.from.is_empty() && self.needs_table()) {
                 return None;
             }
             self.items.extend_from_slice(&select.from);
-            self.conjuncts
-                .extend(conjuncts.filter(|own| !matches!(own.kind, NodeKind::Bool(true))));
+            self.conjuncts.extend(
+                conjuncts.filter(|conjunct| !matches!(conjunct.kind, NodeKind::Bool(true))),
+            );
             return Some(Replacement {
                 columns: columns.collect(),
                 marker: Node { kind: NodeKind::Bool(true), line },
@@ -171,18 +172,21 @@ impl FlatFrom {
         }
         let on = list_on_conjuncts(item)
             .into_iter()
-            .filter(|own| !matches!(own.kind, NodeKind::Bool(true)));
+            .filter(|on_conjunct| !matches!(on_conjunct.kind, NodeKind::Bool(true)));
         let on = Vec::from_iter(on);
         let is_single_group = select.is_grouped() && select.group_by.is_empty();
         let has_one_row = match on.is_empty() {
-            true => is_single_group || select.limit.as_ref().is_some_and(|own| own.is_number("1")),
+            true => {
+                is_single_group || select.limit.as_ref().is_some_and(|limit| limit.is_number("1"))
+            }
             false => equates_every_key(&on, item.get_alias(), &select),
         };
         if !has_one_row || self.has_single_item || self.needs_table() {
             return None;
         }
-        let on =
-            Vec::from_iter(on.iter().map(|own| substitute_columns(own, item.get_alias(), &select)));
+        let on = Vec::from_iter(
+            on.iter().map(|element| substitute_columns(element, item.get_alias(), &select)),
+        );
         select.condition = Node::conjoin(select.condition.take().into_iter().chain(on));
         let select_value = |node: &Node| {
             let items = vec![SelectItem::Expression { node: node.clone(), alias: None }];
@@ -204,7 +208,7 @@ impl FlatFrom {
             self.conjuncts.extend(
                 (!is_single_group).then(|| Node { kind: NodeKind::Exists(rows.into()), line }),
             );
-            let has_other_limit = select.limit.as_ref().is_some_and(|own| !own.is_number("1"));
+            let has_other_limit = select.limit.as_ref().is_some_and(|limit| !limit.is_number("1"));
             let can_lose_row =
                 select.having.is_some() || select.offset.is_some() || has_other_limit;
             self.conjuncts.extend(can_lose_row.then(|| marker.clone()));
@@ -228,7 +232,7 @@ fn equates_every_key(conjuncts: &[&Node], alias: &str, select: &Select) -> bool 
             .into_iter()
             .filter(|(_, outer)| !outer.list_aliases().contains(alias));
         let mut values =
-            sides.map(|(own, _)| substitute_columns(own, alias, select).format_fingerprint());
+            sides.map(|(item, _)| substitute_columns(item, alias, select).format_fingerprint());
         values.find(|value| keys.contains(value))
     };
     let reads_other_keys = select.limit.is_some() || select.offset.is_some() || select.has_window();
@@ -239,19 +243,21 @@ fn equates_every_key(conjuncts: &[&Node], alias: &str, select: &Select) -> bool 
 /// Gives `order_by` to each aggregate of `node` that collects its values and has no order.
 fn order_collections(node: &mut Node, order_by: &[OrderItem]) {
     match &mut node.kind {
-        NodeKind::Aggregate(own)
-            if own.name.ends_with("_agg") && !own.is_distinct && own.order_by.is_empty() =>
+        NodeKind::Aggregate(aggregate)
+            if aggregate.name.ends_with("_agg")
+                && !aggregate.is_distinct
+                && aggregate.order_by.is_empty() =>
         {
-            own.order_by = order_by.to_vec();
+            aggregate.order_by = order_by.to_vec();
         }
-        _ => node.get_parts_mut().0.into_iter().for_each(|own| order_collections(own, order_by)),
+        _ => node.get_parts_mut().0.into_iter().for_each(|item| order_collections(item, order_by)),
     }
 }
 
 /// Gives `order_by` to each window function of `node` that takes the rows in their input order.
 fn order_windows(node: &mut Node, order_by: &[OrderItem]) {
     let NodeKind::Window(window) = &mut node.kind else {
-        return node.get_parts_mut().0.into_iter().for_each(|own| order_windows(own, order_by));
+        return node.get_parts_mut().0.into_iter().for_each(|item| order_windows(item, order_by));
     };
     // For the others all rows are peers, which an order would change.
     let reads_order = match &window.function {

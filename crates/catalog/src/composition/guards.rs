@@ -58,7 +58,7 @@ pub(super) fn can_fail(node: &Node) -> bool {
 
 /// Whether the scalar subquery `select` can fail because it has a second row.
 pub(super) fn may_have_two_rows(schema: &Schema, select: &Select) -> bool {
-    !(select.limit.as_ref().is_some_and(|own| own.is_number("1"))
+    !(select.limit.as_ref().is_some_and(|limit| limit.is_number("1"))
         || (select.is_grouped() && select.group_by.is_empty())
         || Joins::new(schema, select).has_one_row_at_most())
 }
@@ -89,16 +89,16 @@ pub(super) fn list_skip_conditions(node: &Node) -> Vec<Vec<Node>> {
         NodeKind::Or(operands) => list_preceding(operands.clone()),
         NodeKind::And(operands) => list_preceding(operands.iter().cloned().map(negate).collect()),
         NodeKind::Call(name, operands) if name == "coalesce" => {
-            let is_null = |own: &Node| create_node(NodeKind::IsNull(own.clone().into()));
+            let is_null = |node: &Node| create_node(NodeKind::IsNull(node.clone().into()));
             list_preceding(operands.iter().map(is_null).map(negate).collect())
         }
         NodeKind::Case { operand, branches, otherwise } => {
             let (mut lists, mut preceding) = (Vec::new(), Vec::new());
             for (value, _) in branches {
-                let condition = operand.as_ref().map_or(value.clone(), |own| {
+                let condition = operand.as_ref().map_or(value.clone(), |operand| {
                     create_node(NodeKind::Compare(
                         CompareOperator::Equal,
-                        own.clone(),
+                        operand.clone(),
                         value.clone().into(),
                     ))
                 });
@@ -118,7 +118,7 @@ pub(super) fn list_skip_conditions(node: &Node) -> Vec<Vec<Node>> {
 
 /// Conditions of which one is true exactly if `condition` is. A part may be able to evaluate only some.
 pub(super) fn split_condition(condition: &Node) -> Vec<Node> {
-    let negate = |own: &Node| Node { kind: NodeKind::Not(own.clone().into()), line: own.line };
+    let negate = |node: &Node| Node { kind: NodeKind::Not(node.clone().into()), line: node.line };
     let alternatives = match &condition.kind {
         NodeKind::Or(operands) => operands.clone(),
         NodeKind::Not(operand) => match &operand.kind {
@@ -149,7 +149,7 @@ pub(super) fn catch_errors(value: &Node) -> Node {
 
 /// The condition that `value` fails.
 pub(super) fn create_failure_test(value: &Node) -> Node {
-    let is_null = |own: Node| Node { kind: NodeKind::IsNull(own.into()), line: value.line };
+    let is_null = |node: Node| Node { kind: NodeKind::IsNull(node.into()), line: value.line };
     is_null(catch_errors(&is_null(value.clone())))
 }
 
@@ -158,19 +158,21 @@ pub(super) fn create_failure_test(value: &Node) -> Node {
 pub(super) fn catch_item_errors(item: &Node, other_test: Option<Node>) -> [Node; 2] {
     fn catch_in_aggregates(node: &mut Node, tests: &mut Vec<Node>) {
         match &mut node.kind {
-            NodeKind::Aggregate(own) if can_fail(&own.arguments[0]) => {
+            NodeKind::Aggregate(aggregate) if can_fail(&aggregate.arguments[0]) => {
                 let test = Aggregate {
                     name: "bool_or".into(),
-                    arguments: vec![create_failure_test(&own.arguments[0])],
+                    arguments: vec![create_failure_test(&aggregate.arguments[0])],
                     is_distinct: false,
-                    filter: own.filter.clone(),
+                    filter: aggregate.filter.clone(),
                     order_by: Vec::new(),
                     is_order_implied: false,
                 };
                 tests.push(Node { kind: NodeKind::Aggregate(test.into()), line: node.line });
-                own.arguments[0] = catch_errors(&own.arguments[0]);
+                aggregate.arguments[0] = catch_errors(&aggregate.arguments[0]);
             }
-            _ => node.get_parts_mut().0.into_iter().for_each(|own| catch_in_aggregates(own, tests)),
+            _ => {
+                node.get_parts_mut().0.into_iter().for_each(|item| catch_in_aggregates(item, tests))
+            }
         }
     }
     let (mut item, mut tests) = (item.clone(), Vec::from_iter(other_test));
@@ -210,7 +212,8 @@ pub(super) fn strip_validity_check(node: &Node) -> &Node {
 /// `value`, or NULL if one of `skip_conditions` is true.
 pub(super) fn add_guards(value: &Node, skip_conditions: impl Iterator<Item = Node>) -> Node {
     let create_node = |kind| Node { kind, line: value.line };
-    let branches = Vec::from_iter(skip_conditions.map(|own| (own, create_node(NodeKind::Null))));
+    let branches =
+        Vec::from_iter(skip_conditions.map(|condition| (condition, create_node(NodeKind::Null))));
     if branches.is_empty() {
         return value.clone();
     }

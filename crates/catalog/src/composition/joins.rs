@@ -82,7 +82,7 @@ impl<'a> Joins<'a> {
             .from
             .iter_mut()
             .skip(1)
-            .filter(|own| matches!(own.constraint, JoinConstraint::NewTree))
+            .filter(|item| matches!(item.constraint, JoinConstraint::NewTree))
         {
             item.constraint = JoinConstraint::Cross;
         }
@@ -90,8 +90,8 @@ impl<'a> Joins<'a> {
     }
 
     pub fn reads_clock(&self) -> bool {
-        let is_clock = |kind: &NodeKind| matches!(kind, NodeKind::Exists(own) if own.from.iter().any(|item| item.name == CLOCK_NAME));
-        self.conjuncts.iter().any(|own| own.contains(is_clock))
+        let is_clock = |kind: &NodeKind| matches!(kind, NodeKind::Exists(exists) if exists.from.iter().any(|item| item.name == CLOCK_NAME));
+        self.conjuncts.iter().any(|conjunct| conjunct.contains(is_clock))
     }
 
     pub fn find_subquery(&self) -> Option<&FromItem> {
@@ -111,29 +111,41 @@ impl<'a> Joins<'a> {
                 && !self.is_determined(item, &list_on_conjuncts(item), |alias| {
                     alias != item.get_alias()
                 })
-                && !self.list_row_conjuncts().into_iter().any(|own| is_equality_on(own, item))
+                && !self
+                    .list_row_conjuncts()
+                    .into_iter()
+                    .any(|row_conjunct| is_equality_on(row_conjunct, item))
         };
         let Some(index) = self.from.iter().position(is_one_to_many) else { return Ok(None) };
         let (mut matched, mut parents) = (self.clone(), self.clone());
         matched.from[index].is_left_join = false;
         let mut children = vec![parents.from.remove(index)];
         parents.from.retain(|item| {
-            let needs_child = |own: &&Node| children.iter().any(|child| is_equality_on(own, child));
+            let needs_child =
+                |node: &&Node| children.iter().any(|child| is_equality_on(node, child));
             let is_child = item.is_left_join && list_on_conjuncts(item).iter().any(needs_child);
             children.extend(is_child.then(|| item.clone()));
             !is_child
         });
         let mut dependents = children.clone();
         for item in &parents.from {
-            if list_on_conjuncts(item).iter().any(|own| reads_tables(own, &dependents)) {
+            if list_on_conjuncts(item)
+                .iter()
+                .any(|on_conjunct| reads_tables(on_conjunct, &dependents))
+            {
                 dependents.push(item.clone());
             }
         }
         let child = &children[0];
-        let has_every_parent =
-            !self.list_row_conjuncts().into_iter().any(|own| reads_tables(own, &dependents));
-        let is_anti_join =
-            parents.conjuncts.extract_if(.., |own| self.is_missing_test(own, child)).count() > 0;
+        let has_every_parent = !self
+            .list_row_conjuncts()
+            .into_iter()
+            .any(|row_conjunct| reads_tables(row_conjunct, &dependents));
+        let is_anti_join = parents
+            .conjuncts
+            .extract_if(.., |conjunct| self.is_missing_test(conjunct, child))
+            .count()
+            > 0;
         let mut select = parents.to_select();
         select
             .list_nodes_mut()
@@ -254,8 +266,8 @@ pub(super) fn take_device_condition(select: &mut Select) -> Option<Node> {
     let has_tables = select.from.iter().any(|item| item.subquery.is_none());
     let condition = select.condition.take();
     let (for_parts, for_device): (Vec<_>, Vec<_>) =
-        (condition.iter().flat_map(list_conjuncts).cloned()).partition(|own| {
-            has_tables && !own.contains(|kind| matches!(kind, NodeKind::ScalarSubquery(_)))
+        (condition.iter().flat_map(list_conjuncts).cloned()).partition(|item| {
+            has_tables && !item.contains(|kind| matches!(kind, NodeKind::ScalarSubquery(_)))
         });
     select.condition = Node::conjoin(for_parts);
     Node::conjoin(for_device)

@@ -20,8 +20,9 @@ pub(super) fn complete_aggregate(schema: &Schema, from: &[FromItem], aggregate: 
         aggregate.arguments.push(Node { kind, line: argument.line });
     }
     if aggregate.is_order_implied {
-        let is_sortable =
-            |item: &&OrderItem| find_type(&item.node).is_some_and(|own| own != Type::Jsonb);
+        let is_sortable = |item: &&OrderItem| {
+            find_type(&item.node).is_some_and(|candidate| candidate != Type::Jsonb)
+        };
         aggregate.order_by = aggregate.order_by.iter().take_while(is_sortable).cloned().collect();
     } else if aggregate.name == "jsonb_agg"
         && aggregate.is_distinct
@@ -30,7 +31,8 @@ pub(super) fn complete_aggregate(schema: &Schema, from: &[FromItem], aggregate: 
         && let Some(members) = list_members(&argument)
     {
         // A device orders documents by itself, but compares their strings by bytes.
-        let keys = members.into_iter().map_while(|own| create_sort_key(own, &find_type(own)?));
+        let keys =
+            members.into_iter().map_while(|member| create_sort_key(member, &find_type(member)?));
         let items = keys.map(|node| OrderItem { node, is_descending: false, nulls_first: true });
         (aggregate.order_by, aggregate.is_order_implied) = (items.collect(), true);
     }
@@ -49,7 +51,7 @@ fn is_row(node: &Node) -> bool {
 fn has_bytewise_order(schema: &Schema) -> bool {
     let binder = Binder::new(schema, Mode::Query, None, Vec::new());
     let collation = binder.resolve_collation(&Derivation::Default, CollationUse::Order, 0);
-    collation.is_ok_and(|own| own.is_exact())
+    collation.is_ok_and(|collation| collation.is_exact())
 }
 
 /// If `node` builds an object with constant keys, its variable members in the order in which
@@ -61,9 +63,10 @@ fn list_members(node: &Node) -> Option<Vec<&Node>> {
         _ => None,
     });
     let members: BTreeMap<_, _> = members.collect::<Option<_>>()?;
-    let values = members.into_values().flat_map(|own| list_members(own).unwrap_or(vec![own]));
+    let values =
+        members.into_values().flat_map(|member| list_members(member).unwrap_or(vec![member]));
     (name == "jsonb_build_object")
-        .then(|| values.filter(|own| !own.list_aliases().is_empty()).collect())
+        .then(|| values.filter(|value| !value.list_aliases().is_empty()).collect())
 }
 
 /// A value that sorts as the `jsonb` of `member` does. Returns `None` unless that is a scalar.

@@ -80,7 +80,7 @@ impl<'a> LoweredBlock<'a> {
         // A branch would evaluate an expression before the condition, and before its types are converted.
         let takes_only_columns = joins
             .find_subquery()
-            .is_some_and(|own| condition.is_some() || own.get_branches().len() > 1);
+            .is_some_and(|subquery| condition.is_some() || subquery.get_branches().len() > 1);
         let block = Self {
             outer_rows,
             outer_key: Vec::new(),
@@ -104,9 +104,9 @@ impl<'a> LoweredBlock<'a> {
             skip_conditions: Vec::new(),
         };
         let [row_guard, group_guard] =
-            [&condition, &select.having].map(|own| own.as_ref().map(create_not_true));
+            [&condition, &select.having].map(|item| item.as_ref().map(create_not_true));
         let output_count = select.items.len() + select.order_by.len();
-        condition.iter_mut().try_for_each(|own| lowerer.lower_node(own, false))?;
+        condition.iter_mut().try_for_each(|item| lowerer.lower_node(item, false))?;
         lowerer.row_guard.clone_from(&row_guard);
         (select.from, select.condition, lowerer.has_rows) = (Vec::new(), None, has_rows);
         for (index, node) in select.list_nodes_mut().into_iter().enumerate() {
@@ -148,7 +148,7 @@ impl<'a> LoweredBlock<'a> {
 
     pub fn add_input(&mut self, node: &Node, is_selected: bool) -> usize {
         let name = blake3::hash(node.format_fingerprint().as_bytes()).to_hex()[..12].to_owned();
-        let index = self.inputs.iter().position(|own| own.name == name).unwrap_or_else(|| {
+        let index = self.inputs.iter().position(|input| input.name == name).unwrap_or_else(|| {
             self.inputs.push(Input { node: node.clone(), name, is_selected, is_ranked: false });
             self.inputs.len() - 1
         });
@@ -210,7 +210,7 @@ impl Lowerer<'_> {
         let line = node.line;
         let needs_guard = !self.skip_conditions.is_empty()
             && (can_fail(node)
-                || matches!(&node.kind, NodeKind::ScalarSubquery(own) if may_have_two_rows(self.schema, own)));
+                || matches!(&node.kind, NodeKind::ScalarSubquery(subquery) if may_have_two_rows(self.schema, subquery)));
         let name = match &node.kind {
             NodeKind::Unsupported(problem) => return Err((**problem).clone()),
             NodeKind::Aggregate(_) | NodeKind::Count { .. } => {
@@ -296,8 +296,8 @@ impl Lowerer<'_> {
         // The guards would show more about the row than the value does.
         let is_selected = is_selected && !guards.iter().any(is_input);
         let mut group_keys = self.block.select.group_by.iter().map(Node::format_fingerprint);
-        let is_always_evaluated =
-            self.row_guard.is_none() && group_keys.any(|own| own == node.format_fingerprint());
+        let is_always_evaluated = self.row_guard.is_none()
+            && group_keys.any(|group_key| group_key == node.format_fingerprint());
         let is_deferred = self.block.guard_mode == GuardMode::Device
             && !device_conditions.is_empty()
             && !is_always_evaluated;
@@ -326,7 +326,7 @@ impl Lowerer<'_> {
         let is_correlated = reads_tables(node, &self.block.joins.from);
         let conditions = self.skip_conditions.iter().flat_map(split_condition);
         let (guards, device_conditions): (Vec<_>, Vec<_>) =
-            conditions.partition(|own| is_correlated && is_input(own));
+            conditions.partition(|condition| is_correlated && is_input(condition));
         let (item, mut select) = (select.list_values()[0], guard_subquery(select, guards.iter()));
         let is_deferred = !device_conditions.is_empty();
         let has_second_row = (is_deferred && may_have_two_rows(self.schema, &select))
@@ -355,8 +355,8 @@ impl Lowerer<'_> {
                 NodeKind::ScalarSubquery(Select { items: Vec::new(), ..select.clone() }.into());
             (select.has_aggregate(), Node { kind, line: 0 }.format_fingerprint())
         };
-        let is_same = |(own, _): &(Select, _)| {
-            !select.is_distinct && format_clauses(own) == format_clauses(select)
+        let is_same = |(candidate, _): &(Select, _)| {
+            !select.is_distinct && format_clauses(candidate) == format_clauses(select)
         };
         let index = self.subqueries.iter().position(is_same).unwrap_or_else(|| {
             self.subqueries.push((Select { items: Vec::new(), ..select.clone() }, Vec::new()));
@@ -371,7 +371,7 @@ impl Lowerer<'_> {
     fn lower_window(&mut self, mut window: Window, line: usize) -> Result<String> {
         match &mut window.function {
             NodeKind::Call(_, arguments) => {
-                arguments.iter_mut().try_for_each(|own| self.lower_node(own, false))?
+                arguments.iter_mut().try_for_each(|argument| self.lower_node(argument, false))?
             }
             kind => {
                 *kind = NodeKind::Aggregate(
@@ -379,7 +379,7 @@ impl Lowerer<'_> {
                 )
             }
         }
-        window.partition_by.iter_mut().try_for_each(|own| self.lower_node(own, false))?;
+        window.partition_by.iter_mut().try_for_each(|item| self.lower_node(item, false))?;
         self.lower_order(&mut window.order_by, false)?;
         self.block.windows.push((window, line));
         Ok(format_window_column(self.block.windows.len() - 1))
@@ -403,27 +403,27 @@ impl Lowerer<'_> {
             ));
         }
         let mut node = node.clone();
-        if let NodeKind::Aggregate(own) = &mut node.kind {
-            complete_aggregate(self.schema, &self.block.joins.from, own);
+        if let NodeKind::Aggregate(aggregate) = &mut node.kind {
+            complete_aggregate(self.schema, &self.block.joins.from, aggregate);
         }
         let mut aggregate = normalize_aggregate(&node);
         let is_count = matches!(node.kind, NodeKind::Count { .. });
         let has_rows = std::mem::replace(&mut self.has_rows, true);
         // As for any count, a device may know how many rows there are and which of them pass a FILTER.
         // A second condition on other columns would show which rows meet both.
-        let columns = aggregate.filter.iter().flat_map(|own| own.list_columns());
-        let columns = BTreeSet::from_iter(columns.map(|own| own.format_fingerprint()));
+        let columns = aggregate.filter.iter().flat_map(|item| item.list_columns());
+        let columns = BTreeSet::from_iter(columns.map(|column| column.format_fingerprint()));
         let is_known =
             columns.is_empty() || *self.condition_columns.get_or_insert(columns.clone()) == columns;
         aggregate.filter.iter_mut().try_for_each(|filter| self.lower_node(filter, is_known))?;
         let is_filtered_on_device =
-            aggregate.filter.as_ref().is_some_and(|own| self.block.find_input(own).is_none());
+            aggregate.filter.as_ref().is_some_and(|filter| self.block.find_input(filter).is_none());
         let is_collected =
             is_selected && aggregate.name.ends_with("_agg") && !is_filtered_on_device;
         aggregate
             .arguments
             .iter_mut()
-            .try_for_each(|own| self.lower_node(own, is_collected || is_count))?;
+            .try_for_each(|argument| self.lower_node(argument, is_collected || is_count))?;
         self.lower_order(&mut aggregate.order_by, is_collected && aggregate.is_order_implied)?;
         self.has_rows = has_rows;
         Ok(aggregate)
@@ -454,7 +454,7 @@ pub(super) fn is_row_value(node: &Node) -> bool {
 /// `EXISTS (SELECT ...)` is `(SELECT count(*) ...) > 0`.
 fn convert_exists(select: &Select) -> Result<NodeKind> {
     let line = select.line;
-    let has_limit = select.limit.as_ref().is_some_and(|own| !own.is_number("1"));
+    let has_limit = select.limit.as_ref().is_some_and(|limit| !limit.is_number("1"));
     if select.may_group() || select.has_aggregate() || has_limit {
         return Err(Problem::new(
             line,
@@ -483,9 +483,10 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
     let mut aggregate = match node.kind.clone() {
         NodeKind::Aggregate(aggregate) => *aggregate,
         NodeKind::Count { argument, filter } => {
-            let is_present = argument
-                .map(|own| create_node(NodeKind::Not(create_node(NodeKind::IsNull(own)).into())));
-            let filter = Node::conjoin(is_present.into_iter().chain(filter.map(|own| *own)));
+            let is_present = argument.map(|argument| {
+                create_node(NodeKind::Not(create_node(NodeKind::IsNull(argument)).into()))
+            });
+            let filter = Node::conjoin(is_present.into_iter().chain(filter.map(|filter| *filter)));
             let arguments = vec![create_node(NodeKind::Bool(true))];
             return Aggregate {
                 name: "count".into(),
@@ -499,7 +500,7 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
         _ => unreachable!("the caller has matched an aggregate"),
     };
     let (name, mut argument) = (aggregate.name.as_str(), aggregate.arguments[0].clone());
-    let json_type = name.strip_suffix("_agg").filter(|own| own.starts_with("json"));
+    let json_type = name.strip_suffix("_agg").filter(|prefix| prefix.starts_with("json"));
     // The argument is not evaluated, and so not sent, for a row that fails the FILTER.
     let apply_filter = |value: Node| match &aggregate.filter {
         Some(filter) => create_node(NodeKind::Case {
@@ -510,7 +511,7 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
         None => value,
     };
     let is_extreme = ["min", "max", "bool_and", "every", "bool_or"].contains(&name);
-    let is_object = json_type.is_some_and(|own| matches!(&argument.kind, NodeKind::Call(name, _) if *name == format!("{own}_build_object") || name == JSON_ROW));
+    let is_object = json_type.is_some_and(|json_type| matches!(&argument.kind, NodeKind::Call(name, _) if *name == format!("{json_type}_build_object") || name == JSON_ROW));
     // PostgreSQL finds distinct values by sorting them, and applications rely on that order.
     if is_extreme
         || (aggregate.is_distinct
@@ -527,8 +528,9 @@ fn normalize_aggregate(node: &Node) -> Aggregate {
         argument = create_node(NodeKind::Call(format!("to_{json_type}"), vec![argument]));
     }
     aggregate.arguments[0] = apply_filter(argument);
-    for separator in
-        aggregate.arguments[1..].iter_mut().filter(|own| can_fail(own) && is_input(own))
+    for separator in aggregate.arguments[1..]
+        .iter_mut()
+        .filter(|argument| can_fail(argument) && is_input(argument))
     {
         *separator = apply_filter(separator.clone());
     }

@@ -58,11 +58,11 @@ pub(crate) fn may_need_composition(select: &Select) -> bool {
         || select
             .condition
             .iter()
-            .any(|own| own.contains(|kind| matches!(kind, ScalarSubquery(_))))
+            .any(|item| item.contains(|kind| matches!(kind, ScalarSubquery(_))))
         || select
             .limit
             .as_ref()
-            .is_some_and(|own| own.contains(|kind| matches!(kind, Parameter(_))))
+            .is_some_and(|limit| limit.contains(|kind| matches!(kind, Parameter(_))))
         || select.from.iter().any(|item| item.is_left_join)
         || select
             .items
@@ -145,7 +145,7 @@ fn compose_query<'a>(
     }
     let parameters = definition.create_parameters(&parameter_types)?;
     queries.iter_mut().for_each(|query| query.plan.parameters.clone_from(&parameters));
-    let columns = names.into_iter().zip(columns).map(|(name, own)| ColumnSchema { name, ..own });
+    let columns = names.into_iter().zip(columns).map(|(name, item)| ColumnSchema { name, ..item });
     let name = definition.source.name.as_str();
     let result = CompiledQuery::from_composed_result(&queries[0], name, columns.collect());
     let columns = result.plan.fields.iter().map(|field| Column {

@@ -29,7 +29,7 @@ pub(crate) fn qualify_names<'a>(
 
 /// Whether `select` has a USING column that is not simply the left one. Only [`qualify_names`] converts it.
 pub(crate) fn has_converted_using_column(schema: &Schema, select: &Select) -> bool {
-    run_qualifier(schema, &mut select.clone()).is_ok_and(|own| own.has_converted_column)
+    run_qualifier(schema, &mut select.clone()).is_ok_and(|item| item.has_converted_column)
 }
 
 fn run_qualifier<'a>(schema: &'a Schema, select: &mut Select) -> Result<Qualifier<'a>> {
@@ -113,7 +113,7 @@ impl Qualifier<'_> {
                     .columns
                     .iter_mut()
                     .zip(replacement.columns)
-                    .for_each(|(own, value)| own.1 = value);
+                    .for_each(|(item, value)| item.1 = value);
                 scope.marker = replacement.marker;
             }
             self.convert_using_columns(is_left_join, is_moved && index == 1, line)?;
@@ -139,7 +139,7 @@ impl Qualifier<'_> {
             let right = self.find_column(&[alias.clone(), name.clone()], line)?;
             let sides = if is_swapped { [right, left] } else { [left, right] };
             let [Some(mut left), Some(mut right)] =
-                sides.map(|own| Some((own.clone(), self.find_type(own)?)))
+                sides.map(|side| Some((side.clone(), self.find_type(side)?)))
             else {
                 continue;
             };
@@ -150,7 +150,7 @@ impl Qualifier<'_> {
             }
             if let Some(value) = using::merge_columns(left, right, is_left_join).or(original) {
                 self.has_converted_column |= !using::is_widened_integer(&value);
-                self.get_level().iter_mut().for_each(|own| own.merged_columns.push(name.clone()));
+                self.get_level().iter_mut().for_each(|item| item.merged_columns.push(name.clone()));
                 columns.push((name, value));
             }
         }
@@ -189,7 +189,7 @@ impl Qualifier<'_> {
         let columns = table
             .columns
             .iter()
-            .map(|own| (own.name.to_string(), Node::from_column(alias, &own.name, line)));
+            .map(|column| (column.name.to_string(), Node::from_column(alias, &column.name, line)));
         let columns = Vec::from_iter(columns);
         let marker = columns[table.primary_key[0]].1.clone();
         Ok((columns, marker))
@@ -218,7 +218,7 @@ impl Qualifier<'_> {
                 if matches!(node.kind, NodeKind::String(_)) {
                     *node = node.clone().cast_to(&Type::Text(None));
                 } else if is_row_value(node)
-                    && node.contains(|own| matches!(own, NodeKind::Collate(..)))
+                    && node.contains(|character| matches!(character, NodeKind::Collate(..)))
                     && !has_keys
                 {
                     node.kind = NodeKind::Call(SUBQUERY_COLUMN.into(), vec![node.clone()]);
@@ -226,7 +226,9 @@ impl Qualifier<'_> {
             }
         }
         let items = &subquery.branches[0].items;
-        if let Some(other) = subquery.branches.iter().find(|own| own.items.len() != items.len()) {
+        if let Some(other) =
+            subquery.branches.iter().find(|branch| branch.items.len() != items.len())
+        {
             let message = "the branches of UNION have different numbers of columns";
             return Err(Problem::new(
                 other.line,
@@ -373,7 +375,7 @@ impl Qualifier<'_> {
         };
         let takes_row = ["json_agg", "jsonb_agg", "to_json", "to_jsonb", "row_to_json"]
             .contains(&function.as_str());
-        let scope = self.levels.last()?.iter().find(|own| *name == [own.alias.as_str()]);
+        let scope = self.levels.last()?.iter().find(|item| *name == [item.alias.as_str()]);
         let scope = scope.filter(|_| takes_row && self.find_column(name, 0).is_err())?;
         let members = scope.columns.iter().flat_map(|(name, _)| {
             [
@@ -385,13 +387,13 @@ impl Qualifier<'_> {
         arguments[0].kind = NodeKind::Call(builder.into(), members.collect());
         *function = function.replace("row_", "");
         // PostgreSQL finds the distinct rows by sorting them by their columns.
-        if let NodeKind::Aggregate(own) = &mut node.kind
-            && own.is_distinct
-            && own.order_by.is_empty()
+        if let NodeKind::Aggregate(aggregate) = &mut node.kind
+            && aggregate.is_distinct
+            && aggregate.order_by.is_empty()
             && matches!(scope.marker.kind, NodeKind::Bool(_))
         {
-            own.is_order_implied = true;
-            own.order_by.extend(scope.columns.iter().map(|(name, _)| OrderItem {
+            aggregate.is_order_implied = true;
+            aggregate.order_by.extend(scope.columns.iter().map(|(name, _)| OrderItem {
                 node: Node::from_column(&scope.alias, name, line),
                 is_descending: false,
                 nulls_first: false,
@@ -413,8 +415,8 @@ impl Qualifier<'_> {
     fn find_column(&self, name: &[String], line: usize) -> Result<&Node> {
         let (column, qualifier) = name.split_last().expect("a name has at least one part");
         for level in self.levels.iter().rev() {
-            let mut matches =
-                iter_columns(level, qualifier.last()).filter(|(_, (own, _))| own == column);
+            let mut matches = iter_columns(level, qualifier.last())
+                .filter(|(_, (candidate, _))| candidate == column);
             match (matches.next(), matches.next()) {
                 (Some((_, (_, value))), None) => return Ok(value),
                 (Some((scope, _)), Some(_)) => {
@@ -443,7 +445,8 @@ fn iter_columns<'s>(
     level: &'s [Scope],
     alias: Option<&String>,
 ) -> impl Iterator<Item = (&'s Scope, &'s (String, Node))> {
-    let columns = level.iter().flat_map(|scope| scope.columns.iter().map(move |own| (scope, own)));
+    let columns =
+        level.iter().flat_map(|scope| scope.columns.iter().map(move |column| (scope, column)));
     columns.filter(move |(scope, (name, _))| match alias {
         Some(alias) => *alias == scope.alias,
         None => !scope.merged_columns.contains(name),

@@ -89,7 +89,7 @@ impl<'a> Composer<'_, 'a> {
             false => Window { order_by: Vec::new(), limits: vec![None] },
         };
         // A part has ranks only for the values by which it sorts.
-        for (index, input) in block.inputs.iter().enumerate().filter(|(_, own)| own.is_ranked) {
+        for (index, input) in block.inputs.iter().enumerate().filter(|(_, item)| item.is_ranked) {
             if window.order_by.iter().all(|item| block.find_input(&item.node) != Some(index)) {
                 let node = Node {
                     kind: NodeKind::Column(vec![input.name.clone()]),
@@ -105,23 +105,20 @@ impl<'a> Composer<'_, 'a> {
     fn check_inputs(&self, block: &mut LoweredBlock, is_part_limited: bool) -> Result<()> {
         let select = &block.select;
         let is_selected = |column: &Node| {
-            block.inputs.iter().any(|own| {
-                own.is_selected && own.node.format_fingerprint() == column.format_fingerprint()
+            block.inputs.iter().any(|input| {
+                input.is_selected && input.node.format_fingerprint() == column.format_fingerprint()
             })
         };
         for input in block.inputs.iter().filter(|input| !input.is_selected) {
-            input
-                .node
-                .list_columns()
-                .iter()
-                .filter(|own| !is_selected(own))
-                .try_for_each(|own| self.require_input(own, "which the result does not contain"))?;
+            input.node.list_columns().iter().filter(|column| !is_selected(column)).try_for_each(
+                |column| self.require_input(column, "which the result does not contain"),
+            )?;
         }
         // A device can ask for any page, so a parameter hides no row.
         let is_fixed = |count: &Option<Node>| {
             count
                 .as_ref()
-                .is_some_and(|own| !matches!(own.kind, NodeKind::Parameter(_) | NodeKind::Null))
+                .is_some_and(|count| !matches!(count.kind, NodeKind::Parameter(_) | NodeKind::Null))
         };
         // Only a plain number becomes the LIMIT of a part, and an OFFSET argument reaches every row.
         let is_bounded = is_part_limited
@@ -155,10 +152,9 @@ impl<'a> Composer<'_, 'a> {
             for column in list_unmatched_columns(plan, parent_columns, index) {
                 let (table, aliases) =
                     (&plan.sources[column.source].table, input.node.list_aliases());
-                let relations = self
-                    .relations
-                    .iter()
-                    .filter(|own| own.table.name == table.name && aliases.contains(&own.alias));
+                let relations = self.relations.iter().filter(|relation| {
+                    relation.table.name == table.name && aliases.contains(&relation.alias)
+                });
                 for relation in relations {
                     let name = &table.columns[column.column].name;
                     let column = Node::from_column(&relation.alias, name, input.node.line);
@@ -174,14 +170,15 @@ impl<'a> Composer<'_, 'a> {
         else {
             return Ok(());
         };
-        let Some(relation) = self.relations.iter().find(|own| own.alias == name[0]) else {
+        let Some(relation) = self.relations.iter().find(|relation| relation.alias == name[0])
+        else {
             // It is the clock's, or that of a subquery in FROM, whose own inputs are checked.
             return Ok(());
         };
         let is_key = relation
             .table
             .find_column(&name[1])
-            .is_some_and(|own| relation.table.primary_key.contains(&own));
+            .is_some_and(|column| relation.table.primary_key.contains(&column));
         if annotations.inputs.has_table(relation)
             || (is_key && annotations.keys.has_table(relation))
         {
@@ -239,14 +236,14 @@ impl<'a> Composer<'_, 'a> {
         for (index, input) in block.inputs.iter().enumerate() {
             rows.columns[index].is_nullable |= parents.columns[index].is_nullable;
             if has_every_parent && !reads_tables(&input.node, dependents) {
-                let rank = ranked_columns.iter().position(|&own| own == index);
+                let rank = ranked_columns.iter().position(|&column| column == index);
                 parent_columns
-                    .extend([index].into_iter().chain(rank.map(|own| block.inputs.len() + own)));
+                    .extend([index].into_iter().chain(rank.map(|rank| block.inputs.len() + rank)));
             } else if !input
                 .node
                 .list_aliases()
                 .iter()
-                .all(|alias| children.iter().any(|own| own.get_alias() == alias))
+                .all(|alias| children.iter().any(|child| child.get_alias() == alias))
             {
                 rows.mixed_inputs.push(index);
             }
@@ -336,8 +333,10 @@ fn split_joins<'a>(
     block: &mut LoweredBlock<'a>,
 ) -> Result<Branch<'a>> {
     let Some(split) = joins.split_left_join()? else { return Ok(Branch::Part(joins, null_tables)) };
-    let matched =
-        split.matched.map(|own| split_joins(own, null_tables.clone(), block)).transpose()?;
+    let matched = split
+        .matched
+        .map(|matched| split_joins(matched, null_tables.clone(), block))
+        .transpose()?;
     let parents =
         split_joins(split.parents, [null_tables, split.children.clone()].concat(), block)?;
     let Some(matched) = matched else { return Ok(parents) };

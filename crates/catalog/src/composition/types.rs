@@ -22,14 +22,14 @@ pub(super) fn infer_type(schema: &Schema, from: &[FromItem], node: &Node) -> Opt
         });
     }
     let mut parameter_count = 0;
-    node.clone().visit_mut(&mut |own| {
-        if let NodeKind::Parameter(index) = own.kind {
+    node.clone().visit_mut(&mut |item| {
+        if let NodeKind::Parameter(index) = item.kind {
             parameter_count = parameter_count.max(index + 1);
         }
     });
     let mut binder = Binder::new(schema, Mode::Query, None, vec![None; parameter_count]);
     let tables =
-        items.iter().map(|own| FromItem::new(own.line, own.name.clone(), own.alias.clone()));
+        items.iter().map(|item| FromItem::new(item.line, item.name.clone(), item.alias.clone()));
     binder.open_block(&Vec::from_iter(tables), None).ok()?;
     binder.bind(node).ok()?.value_type
 }

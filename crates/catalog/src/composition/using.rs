@@ -39,7 +39,9 @@ pub(super) fn merge_columns(
 pub(super) fn are_interchangeable(left: &Type, right: &Type) -> bool {
     match left.strip_modifier() {
         Type::Numeric(_) | Type::Interval | Type::Other(_) => false,
-        own => own == right.strip_modifier() || (own.is_integer() && right.is_integer()),
+        candidate => {
+            candidate == right.strip_modifier() || (candidate.is_integer() && right.is_integer())
+        }
     }
 }
 
@@ -57,12 +59,13 @@ pub(super) fn resolve_widened_integers(node: &mut Node, is_width_needed: bool) -
     }
     let is_width_needed = match &node.kind {
         NodeKind::Call(name, _) => !name.contains("json"),
-        NodeKind::Aggregate(own) => own.name == "sum" || is_width_needed,
+        NodeKind::Aggregate(aggregate) => aggregate.name == "sum" || is_width_needed,
         NodeKind::Case { .. } | NodeKind::Window(_) => is_width_needed,
         _ => false,
     };
     let (operands, subquery) = node.get_parts_mut();
-    let operands = operands.into_iter().map(|own| resolve_widened_integers(own, is_width_needed));
+    let operands =
+        operands.into_iter().map(|operand| resolve_widened_integers(operand, is_width_needed));
     operands.fold(subquery.is_some_and(resolve_select), |left, right| left | right)
 }
 

@@ -59,10 +59,10 @@ impl Composer<'_, '_> {
         arguments: &[Node],
         direction: i32,
     ) -> Result<Option<(WindowFunction, ColumnSchema)>> {
-        let offset = match arguments.get(1).map(|own| &own.kind) {
+        let offset = match arguments.get(1).map(|argument| &argument.kind) {
             None => Some(direction),
             Some(NodeKind::Number(digits)) => {
-                digits.parse().ok().and_then(|own| direction.checked_mul(own))
+                digits.parse().ok().and_then(|item| direction.checked_mul(item))
             }
             Some(_) => None,
         };

@@ -39,7 +39,7 @@ fn format_enum(enum_type: &EnumType) -> Result<String, NameCollision> {
     let convert = |label: &str| require_letter(label.to_shouty_snake_case(), 'N');
     let identifiers = super::create_label_identifiers(enum_type, convert)?;
     // No label gives an identifier that ends with an underscore.
-    let fallback = if identifiers.iter().any(|own| own == "UNRECOGNIZED") {
+    let fallback = if identifiers.iter().any(|identifier| identifier == "UNRECOGNIZED") {
         "UNRECOGNIZED_"
     } else {
         "UNRECOGNIZED"

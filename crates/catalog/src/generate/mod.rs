@@ -105,7 +105,7 @@ impl Application {
 
 /// The result columns that have the value of an attachment column.
 fn list_attachment_outputs(catalog: &Catalog, plan: &QueryPlan) -> Vec<usize> {
-    let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);
+    let parent = catalog.queries.iter().find(|query| Some(query.id) == plan.parent);
     let inherited = parent.iter().flat_map(|parent| {
         let names = list_attachment_outputs(catalog, parent)
             .into_iter()
@@ -156,10 +156,10 @@ fn describe_composed_query(catalog: &Catalog, query: &ComposedQuery) -> Definiti
     if query.find_parent_name().is_some() {
         nullable.extend(find_null_tests(query.block.filter.iter().chain(&query.block.columns)));
     }
-    let columns = query.columns.iter().cloned().map(|own| Member {
-        name: own.name,
-        value_type: own.value_type,
-        is_nullable: own.is_nullable,
+    let columns = query.columns.iter().cloned().map(|column| Member {
+        name: column.name,
+        value_type: column.value_type,
+        is_nullable: column.is_nullable,
         is_attachment: false,
     });
     Definition {
@@ -172,12 +172,13 @@ fn describe_composed_query(catalog: &Catalog, query: &ComposedQuery) -> Definiti
 
 fn describe_mutation(catalog: &Catalog, plan: &MutationPlan) -> Definition {
     let mut nullable = Vec::new();
-    for statement in plan.statements.iter().flat_map(|own| own.iter_branches()) {
+    for statement in plan.statements.iter().flat_map(|statement| statement.iter_branches()) {
         let Some(table) = statement.get_table() else {
             // Nothing says whether a function accepts NULL.
             let uses = statement.create_outline(&plan.parameters).parameter_uses;
-            nullable
-                .extend(uses.iter().filter(|own| own.column.is_none()).map(|own| own.parameter));
+            nullable.extend(
+                uses.iter().filter(|item| item.column.is_none()).map(|item| item.parameter),
+            );
             continue;
         };
         nullable.extend(find_null_tests(statement.assignments.iter().map(|(_, expr)| expr)));
@@ -288,7 +289,7 @@ fn create_label_identifiers(
     for spell_label in spellings {
         let identifiers = Vec::from_iter(names.iter().map(|name| convert(name)));
         for (index, identifier) in identifiers.iter().enumerate() {
-            if identifiers.iter().filter(|own| *own == identifier).count() > 1 {
+            if identifiers.iter().filter(|candidate| *candidate == identifier).count() > 1 {
                 names[index] = spell_label(&enum_type.labels[index]);
             }
         }

@@ -32,7 +32,7 @@ pub(super) fn generate(application: &Application) -> Result<String, NameCollisio
 }
 
 fn avoid_reserved_name(name: String) -> String {
-    if RESERVED_NAMES.split(' ').any(|own| own == name) { name + "_" } else { name }
+    if RESERVED_NAMES.split(' ').any(|part| part == name) { name + "_" } else { name }
 }
 
 fn name_type(name: &str) -> String {

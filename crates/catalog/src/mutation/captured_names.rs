@@ -21,16 +21,16 @@ pub(crate) fn find_captured_name(schema: &Schema, definition: &ParsedDefinition)
         let (column, _) = binder.unqualified_outer_columns.iter().find(|(column, relations)| {
             let is_correlation = |expr: &Expr| {
                 !matches!(expr, Expr::And(_) | Expr::Or(_) | Expr::Not(_))
-                    && expr.contains(|own| *own == Expr::Column(*column))
+                    && expr.contains(|character| *character == Expr::Column(*column))
                     && expr.contains(
-                        |own| matches!(own, Expr::Column(own) if relations.contains(&own.source)),
+                        |character| matches!(character, Expr::Column(character) if relations.contains(&character.source)),
                     )
             };
             !binder
                 .blocks
                 .iter()
-                .flat_map(|own| &own.conjuncts)
-                .any(|own| own.contains(is_correlation))
+                .flat_map(|block| &block.conjuncts)
+                .any(|item| item.contains(is_correlation))
         })?;
         Some(binder.get_column(*column).name.clone())
     })
@@ -49,21 +49,22 @@ pub fn list_shadowing_columns(
             words.contains(&**name)
                 && (words.contains(&**schema_name)
                     || schema.search_path.contains(schema_name)
-                    || statement.rows.iter().any(|own| own.table.name.schema == *schema_name))
+                    || statement.rows.iter().any(|row| row.table.name.schema == *schema_name))
         };
         for scope in list_scopes(&statement.sql) {
             let outer_tables = Vec::from_iter(
-                schema.tables.iter().filter(|own| is_named(own, &scope.outer_words)),
+                schema.tables.iter().filter(|table| is_named(table, &scope.outer_words)),
             );
-            for table in schema.tables.iter().filter(|own| is_named(own, &scope.words)) {
+            for table in schema.tables.iter().filter(|table| is_named(table, &scope.words)) {
                 let is_shadowing = |name: &&Name| {
-                    scope.unqualified_names.as_ref().is_none_or(|own| own.contains(&***name))
+                    scope.unqualified_names.as_ref().is_none_or(|names| names.contains(&***name))
                         && (scope.outer_aliases.contains(&***name)
-                            || (outer_tables.iter()).any(|own| {
-                                own.name != table.name && own.find_column(name).is_some()
+                            || (outer_tables.iter()).any(|outer_table| {
+                                outer_table.name != table.name
+                                    && outer_table.find_column(name).is_some()
                             }))
                 };
-                let names = table.columns.iter().map(|own| &own.name).filter(is_shadowing);
+                let names = table.columns.iter().map(|column| &column.name).filter(is_shadowing);
                 columns.extend(names.map(|name| (table.name.clone(), name.clone())));
             }
         }

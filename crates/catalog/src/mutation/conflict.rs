@@ -25,8 +25,9 @@ pub(super) fn plan_conflict<'a>(
         let excluded = binder.open_conflict_block(target)?;
         let mut assignments = bind_updates(&mut binder, &clause.assignments)?;
         let mut condition = binder.bind_conjuncts(clause.condition.as_ref())?;
-        let mut conjuncts =
-            Vec::from_iter(columns.iter().map(|&own| binder.equate_with_excluded(excluded, own)));
+        let mut conjuncts = Vec::from_iter(
+            columns.iter().map(|&column| binder.equate_with_excluded(excluded, column)),
+        );
         conjuncts.extend(binder.bind_conjuncts(clause.predicate.as_ref())?);
         let key_conjunct_count = conjuncts.len();
         let values = assignments.predicted.iter_mut().chain(&mut assignments.influenced);
@@ -49,7 +50,7 @@ pub(super) fn plan_conflict<'a>(
         update.block.relations.extend(&insert.block.relations);
         update.block.conjuncts.extend_from_slice(&insert.block.conjuncts);
         let mut update_plan = update.plan("", None);
-        update_plan.filter.iter_mut().for_each(|own| own.truncate(key_conjunct_count));
+        update_plan.filter.iter_mut().for_each(|item| item.truncate(key_conjunct_count));
         if is_update {
             // The target's WHERE only selects an index, so the existing row need not satisfy it.
             if !rules.is_lenient {
@@ -76,8 +77,10 @@ fn list_unique_keys(
     clause: &ConflictClause,
 ) -> Result<Vec<Vec<usize>>> {
     if !clause.columns.is_empty() {
-        let columns =
-            clause.columns.iter().map(|own| find_target_column(&insert.binder, own, target.line));
+        let columns = clause
+            .columns
+            .iter()
+            .map(|column| find_target_column(&insert.binder, column, target.line));
         return Ok(vec![columns.collect::<Result<_>>()?]);
     }
     let table = insert.binder.relations[TARGET].table;
@@ -85,14 +88,15 @@ fn list_unique_keys(
     let is_new_value = |&column: &usize| {
         let is_generated = match &table.columns[column].default {
             ColumnDefault::Expression(sql) => {
-                parse_expression(sql).is_some_and(|own| is_generator(&own))
+                parse_expression(sql).is_some_and(|expression| is_generator(&expression))
             }
             default => *default == ColumnDefault::Identity,
         };
-        is_generated && insert.assignments.influenced.iter().all(|(own, _)| *own != column)
+        is_generated
+            && insert.assignments.influenced.iter().all(|(candidate, _)| *candidate != column)
     };
-    let unique = table.indexes.iter().filter(|own| own.is_unique && own.predicate.is_none());
-    let keys = unique.filter_map(|own| own.columns.iter().copied().collect::<Option<Vec<_>>>());
+    let unique = table.indexes.iter().filter(|index| index.is_unique && index.predicate.is_none());
+    let keys = unique.filter_map(|item| item.columns.iter().copied().collect::<Option<Vec<_>>>());
     Ok(keys.filter(|columns| !columns.iter().any(is_new_value)).collect())
 }
 

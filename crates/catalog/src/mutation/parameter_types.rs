@@ -21,14 +21,17 @@ pub(crate) fn check_parameter_types(
         for usage in planned.create_outline(&plan.parameters).parameter_uses {
             let is_cast = ["::", "as "]
                 .iter()
-                .any(|own| planned.sql[usage.range.end..].trim_start().starts_with(own));
+                .any(|item| planned.sql[usage.range.end..].trim_start().starts_with(item));
             let Some((name, _)) = usage.column.filter(|_| !is_cast) else { continue };
-            let columns = bound.binder.relations.iter().flat_map(|own| &own.table.columns);
+            let columns =
+                bound.binder.relations.iter().flat_map(|relation| &relation.table.columns);
             let types = Vec::from_iter(
-                columns.filter(|own| own.name == name).map(|own| own.value_type.clone()),
+                columns
+                    .filter(|column| column.name == name)
+                    .map(|column| column.value_type.clone()),
             );
             if !types.is_empty()
-                && types.iter().all(|own| own.as_ref().is_some_and(Type::is_citext))
+                && types.iter().all(|item| item.as_ref().is_some_and(Type::is_citext))
             {
                 own_types[usage.parameter] = types[0].clone();
             }
@@ -37,7 +40,7 @@ pub(crate) fn check_parameter_types(
             let Some(own_type) = own_type else { continue };
             if changes_value(&parameter.value_type, own_type) {
                 let [first, own] =
-                    [&parameter.value_type, own_type].map(|own| own.strip_modifier().to_sql());
+                    [&parameter.value_type, own_type].map(|item| item.strip_modifier().to_sql());
                 let name = parameter.get_sql_name();
                 let message = format!(
                     ":{name} has type {first} from another use, and this statement needs {own}"

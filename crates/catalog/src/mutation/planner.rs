@@ -82,8 +82,11 @@ impl BoundStatement<'_> {
         index: usize,
     ) -> Result<(StatementOutline, Vec<Parameter>)> {
         // A later statement can determine a type.
-        let types =
-            self.binder.parameter_types.iter().map(|own| own.clone().or(Some(Type::Text(None))));
+        let types = self
+            .binder
+            .parameter_types
+            .iter()
+            .map(|parameter_type| parameter_type.clone().or(Some(Type::Text(None))));
         let parameters = definition.create_parameters(&Vec::from_iter(types))?;
         let plan = self.plan(&definition.statements[index].0.sql, Some(RowCount::Any));
         Ok((plan.create_outline(&parameters), parameters))
@@ -175,7 +178,7 @@ impl BoundStatement<'_> {
         let relations: Vec<_> = lookups.iter().map(|(relation, _)| *relation).collect();
         let mut tables: Vec<_> = relations
             .iter()
-            .map(|&own| TableBuilder::new(self.binder.relations[own].table))
+            .map(|&relation| TableBuilder::new(self.binder.relations[relation].table))
             .collect();
         for (column, _) in &mut assignments {
             *column = tables[0].add_column(*column);
@@ -189,7 +192,7 @@ impl BoundStatement<'_> {
         {
             rewrite_leaves(expr, &mut |leaf| {
                 let Expr::Column(column) = leaf else { return };
-                let source = relations.iter().position(|&own| own == column.source);
+                let source = relations.iter().position(|&relation| relation == column.source);
                 let source = source.expect("simplify() removed the rows that have no lookup");
                 *column = ColumnRef { source, column: tables[source].add_column(column.column) };
             });
@@ -207,9 +210,9 @@ impl BoundStatement<'_> {
     fn list_default_assignments(&self) -> Vec<usize> {
         let is_default = |&index: &usize| {
             let (column, value) = &self.assignments.predicted[index];
-            self.assignments.influenced.iter().all(|(own, _)| own != column)
+            self.assignments.influenced.iter().all(|(candidate, _)| candidate != column)
                 && !contains_unknown(value)
-                && !value.contains(|own| matches!(own, Expr::Parameter(_)))
+                && !value.contains(|character| matches!(character, Expr::Parameter(_)))
         };
         (0..self.assignments.predicted.len()).filter(is_default).collect()
     }
@@ -222,14 +225,14 @@ impl BoundStatement<'_> {
             _ => return Vec::new(),
         };
         let may_be_updated = |kind: &NodeKind| match kind {
-            NodeKind::Column(name) => assignments.iter().any(|(own, _)| name.last() == Some(own)),
+            NodeKind::Column(name) => assignments.iter().any(|(item, _)| name.last() == Some(item)),
             _ => matches!(kind, NodeKind::Unsupported(_)) && !assignments.is_empty(),
         };
         let columns = self.binder.relations[TARGET].table.columns.iter().filter(|column| {
-            let mut nodes = column.generation.iter().map(|own| parse_expression(own));
-            nodes.any(|node| node.is_none_or(|own| own.contains(may_be_updated)))
+            let mut nodes = column.generation.iter().map(|item| parse_expression(item));
+            nodes.any(|node| node.is_none_or(|node| node.contains(may_be_updated)))
         });
-        columns.map(|own| own.name.clone()).collect()
+        columns.map(|column| column.name.clone()).collect()
     }
 
     /// The value of [`Statement::filter`]. A condition on another row is unknown.
@@ -241,7 +244,7 @@ impl BoundStatement<'_> {
             return (!is_certain).then(|| vec![create_unknown(&Type::Bool)]);
         }
         let mut conjuncts = self.block.conjuncts.clone();
-        conjuncts.iter_mut().for_each(|own| self.simplify(own, &[]));
+        conjuncts.iter_mut().for_each(|conjunct| self.simplify(conjunct, &[]));
         (!has_key || row_count == Some(RowCount::Any)).then_some(conjuncts)
     }
 
@@ -252,7 +255,7 @@ impl BoundStatement<'_> {
         rewrite_leaves(&mut expr, &mut |leaf| match leaf {
             Expr::Column(column) if column.source == TARGET => {
                 let name = &self.binder.get_column(*column).name;
-                let index = target.columns.iter().position(|own| own.name == *name);
+                let index = target.columns.iter().position(|column| column.name == *name);
                 has_every_column &= index.is_some();
                 column.column = index.unwrap_or_default();
             }
@@ -266,7 +269,8 @@ impl BoundStatement<'_> {
     fn find_equal_value(&self, column: ColumnRef, relations: &[usize]) -> Option<&Expr> {
         let equalities = self.block.conjuncts.iter();
         let equalities = equalities.filter_map(|expr| get_column_equality(expr, column.source));
-        let values = equalities.filter(|(own, _)| *own == column.column).map(|(_, value)| value);
+        let values =
+            equalities.filter(|(candidate, _)| *candidate == column.column).map(|(_, value)| value);
         values.filter(|value| !contains_unknown(value)).find(|value| match value {
             Expr::Column(other) => relations.contains(&other.source),
             _ => !reads_rows(value),
@@ -321,9 +325,10 @@ impl BoundStatement<'_> {
         let table = self.binder.relations[TARGET].table;
         let find_key_value = |&column: &usize| {
             let value = match self.action {
-                Action::Insert => {
-                    assignments.iter().find(|(own, _)| *own == column).map(|(_, value)| value)
-                }
+                Action::Insert => assignments
+                    .iter()
+                    .find(|(candidate, _)| *candidate == column)
+                    .map(|(_, value)| value),
                 _ => self.find_equal_value(ColumnRef { source: TARGET, column }, &[]),
             };
             let value_type = table.columns[column].value_type.as_ref().expect("the key is bound");

@@ -40,7 +40,7 @@ pub(super) fn declare_subject(
 }
 
 fn find_parameter(definition: &ParsedDefinition) -> Option<usize> {
-    definition.parameter_names.iter().position(|own| own == SUBJECT_PARAMETER)
+    definition.parameter_names.iter().position(|name| name == SUBJECT_PARAMETER)
 }
 
 fn has_subject_default(schema: &Schema, definition: &ParsedDefinition) -> bool {
@@ -49,16 +49,18 @@ fn has_subject_default(schema: &Schema, definition: &ParsedDefinition) -> bool {
         _ => None,
     });
     let mut columns = targets.flat_map(|table| &table.columns);
-    columns.any(|own| matches!(&own.default, ColumnDefault::Expression(sql) if sql == SUBJECT_CALL))
+    columns.any(
+        |column| matches!(&column.default, ColumnDefault::Expression(sql) if sql == SUBJECT_CALL),
+    )
 }
 
 fn replace_calls(sql: &str) -> String {
     let tokens =
-        tokenize(sql).0.into_iter().filter(|(own, _)| !matches!(own.token, Token::Whitespace(_)));
+        tokenize(sql).0.into_iter().filter(|(item, _)| !matches!(item.token, Token::Whitespace(_)));
     let ranges = Vec::from_iter(tokens.map(|(_, range)| range));
     let mut replaced = sql.to_owned();
     for call in ranges.windows(5).rev() {
-        if String::from_iter(call.iter().map(|own| &sql[own.clone()]))
+        if String::from_iter(call.iter().map(|item| &sql[item.clone()]))
             .eq_ignore_ascii_case(SUBJECT_CALL)
         {
             replaced.replace_range(

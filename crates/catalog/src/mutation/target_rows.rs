@@ -57,12 +57,14 @@ pub(crate) fn classify_target_rows(
 
 /// Whether the statement equates an argument with a column that it increments.
 pub(crate) fn has_version_guard(outline: &StatementOutline) -> bool {
-    let is_version = |own: &Operand| {
-        own.relations.contains(&TARGET) && outline.incremented_columns.contains(&own.name)
+    let is_version = |operand: &Operand| {
+        operand.relations.contains(&TARGET) && outline.incremented_columns.contains(&operand.name)
     };
-    let mut equalities =
-        outline.comparisons.iter().filter(|own| own.result_if_different == Some(false));
-    equalities.any(|own| own.is_required && own.operands.iter().any(is_version))
+    let mut equalities = outline
+        .comparisons
+        .iter()
+        .filter(|comparison| comparison.result_if_different == Some(false));
+    equalities.any(|equality| equality.is_required && equality.operands.iter().any(is_version))
 }
 
 struct Relation<'a> {
@@ -99,7 +101,7 @@ impl Guard<'_> {
         }));
         let visible = Vec::from_iter((start..self.relations.len()).chain(outer.iter().copied()));
         let joins = from.iter().filter_map(|item| match &item.constraint {
-            JoinConstraint::On(own) if !item.is_left_join => Some(own),
+            JoinConstraint::On(on) if !item.is_left_join => Some(on),
             _ => None,
         });
         for conjunct in joins.chain(condition).filter(|_| is_joined).flat_map(list_conjuncts) {
@@ -116,7 +118,7 @@ impl Guard<'_> {
             // An ORM filters an update through a subquery on the target's own table.
             NodeKind::InSubquery(operands, select)
                 if !self.is_strict
-                    || select.from.first().is_some_and(|own| self.is_target_table(own)) =>
+                    || select.from.first().is_some_and(|item| self.is_target_table(item)) =>
             {
                 let inner = self.add_block(&select.from, select.condition.as_ref(), visible, true);
                 for (operand, value) in operands.iter_mut().zip(select.list_values()) {
@@ -140,7 +142,7 @@ impl Guard<'_> {
 
     fn is_target_table(&self, item: &FromItem) -> bool {
         let table = self.schema.find_table(&item.name);
-        table.map(|own| &own.name) == self.relations[TARGET].table.map(|own| &own.name)
+        table.map(|table| &table.name) == self.relations[TARGET].table.map(|table| &table.name)
     }
 
     /// Also removes the casts that PostgreSQL adds when it prints an index.
@@ -153,27 +155,27 @@ impl Guard<'_> {
         }
         if let NodeKind::Column(parts) = &mut node.kind {
             let (name, qualifier) = parts.split_last().expect("a column has a name");
-            let relation = visible.iter().find(|&&own| match qualifier.last() {
-                Some(alias) => self.relations[own].alias == *alias,
-                None => {
-                    self.relations[own].table.is_some_and(|table| table.find_column(name).is_some())
-                }
+            let relation = visible.iter().find(|&&item| match qualifier.last() {
+                Some(alias) => self.relations[item].alias == *alias,
+                None => self.relations[item]
+                    .table
+                    .is_some_and(|table| table.find_column(name).is_some()),
             });
             *parts = vec![relation.map(usize::to_string).unwrap_or_default(), name.clone()];
         }
         let (operands, select) = node.get_parts_mut();
-        operands.into_iter().for_each(|own| self.resolve_columns(own, visible));
+        operands.into_iter().for_each(|operand| self.resolve_columns(operand, visible));
         if let Some(select) = select {
             let inner = self.add_block(&select.from, None, visible, false);
-            select.list_nodes_mut().into_iter().for_each(|own| self.resolve_columns(own, &inner));
+            select.list_nodes_mut().into_iter().for_each(|node| self.resolve_columns(node, &inner));
         }
     }
 
     fn has_unique_target(&mut self) -> bool {
         while let Some(relation) = (0..self.relations.len()).find(|&relation| {
             let Relation { table, is_single, .. } = self.relations[relation];
-            let mut indexes = table.into_iter().flat_map(|own| &own.indexes);
-            !is_single && indexes.any(|own| self.is_key_equated(relation, own))
+            let mut indexes = table.into_iter().flat_map(|item| &item.indexes);
+            !is_single && indexes.any(|index| self.is_key_equated(relation, index))
         }) {
             self.relations[relation].is_single = true;
         }
@@ -182,39 +184,42 @@ impl Guard<'_> {
 
     fn is_key_equated(&mut self, relation: usize, index: &IndexSchema) -> bool {
         let table = self.relations[relation].table.expect("it has the index");
-        let create_column =
-            |&own: &usize| Node::from_column(&relation.to_string(), &table.columns[own].name, 1);
+        let create_column = |&index: &usize| {
+            Node::from_column(&relation.to_string(), &table.columns[index].name, 1)
+        };
         let mut parse = |sql: &String| {
             let mut node = parse_expression(sql)?;
             self.resolve_columns(&mut node, &[relation]);
             Some(node)
         };
         let key: Option<Vec<_>> = match index.is_unique && index.key_sql.is_empty() {
-            true => index.columns.iter().map(|own| own.as_ref().map(create_column)).collect(),
+            true => index.columns.iter().map(|column| column.as_ref().map(create_column)).collect(),
             false => index.key_sql.iter().map(&mut parse).collect(),
         };
         let predicate = index.predicate.as_ref().map(parse);
-        let Some(key) = key.filter(|own| !own.is_empty()) else { return false };
-        let is_equated =
-            |part: &Node| self.conjuncts.iter().any(|own| self.equates(own, relation, part));
+        let Some(key) = key.filter(|key| !key.is_empty()) else { return false };
+        let is_equated = |part: &Node| {
+            self.conjuncts.iter().any(|conjunct| self.equates(conjunct, relation, part))
+        };
         if !key.iter().all(is_equated) {
             return false;
         }
         let Some(predicate) = predicate else { return true };
         // `SET is_default = false WHERE user_id = :id AND is_default` is also right without such a row.
         let is_assigned = |(_, name): &(String, String)| {
-            self.outline.updated_columns.iter().any(|own| **own == **name)
+            self.outline.updated_columns.iter().any(|column| **column == **name)
         };
-        if self.is_strict && predicate.iter().flat_map(list_columns).any(|own| is_assigned(&own)) {
+        if self.is_strict && predicate.iter().flat_map(list_columns).any(|item| is_assigned(&item))
+        {
             return false;
         }
         let conjuncts = BTreeSet::from_iter(self.conjuncts.iter().map(Node::format_fingerprint));
-        let is_implied = |own: &Node| {
-            conjuncts.contains(&own.format_fingerprint())
-                || matches!(&own.kind, NodeKind::Not(test) if matches!(&test.kind, NodeKind::NullTest(operand, _)
+        let is_implied = |node: &Node| {
+            conjuncts.contains(&node.format_fingerprint())
+                || matches!(&node.kind, NodeKind::Not(test) if matches!(&test.kind, NodeKind::NullTest(operand, _)
                     if key.iter().any(|part| part.format_fingerprint() == operand.format_fingerprint())))
         };
-        predicate.is_some_and(|own| list_conjuncts(&own).iter().all(is_implied))
+        predicate.is_some_and(|predicate| list_conjuncts(&predicate).iter().all(is_implied))
             || !self.is_strict
                 && key.iter().any(|part| self.is_compared_with_argument(relation, part))
     }
@@ -222,15 +227,15 @@ impl Guard<'_> {
     /// Whether `condition` gives `part` of a key of `relation` one value.
     fn equates(&self, condition: &Node, relation: usize, part: &Node) -> bool {
         let columns = list_columns(part);
-        let has_part = |own: &Node| match self.is_strict {
-            true => own.format_fingerprint() == part.format_fingerprint(),
-            false => !columns.is_disjoint(&list_columns(own)),
+        let has_part = |node: &Node| match self.is_strict {
+            true => node.format_fingerprint() == part.format_fingerprint(),
+            false => !columns.is_disjoint(&list_columns(node)),
         };
         let is_equality = |left: &Node, right: &Node| {
             has_part(left) && self.has_one_value(right)
                 || has_part(right) && self.has_one_value(left)
         };
-        let is_boolean = |own: &Node| matches!(own.kind, NodeKind::Bool(_));
+        let is_boolean = |node: &Node| matches!(node.kind, NodeKind::Bool(_));
         match &condition.kind {
             NodeKind::Compare(CompareOperator::Equal, left, right) if is_equality(left, right) => {
                 true
@@ -254,14 +259,16 @@ impl Guard<'_> {
                 }
                 _ => false,
             },
-            NodeKind::And(operands) => operands.iter().any(|own| self.equates(own, relation, part)),
+            NodeKind::And(operands) => {
+                operands.iter().any(|operand| self.equates(operand, relation, part))
+            }
             _ if self.is_strict => false,
             // Each alternative names a row, possibly by another key.
             NodeKind::Or(operands) => {
-                let has_key = |own: &Node| {
-                    self.equates(own, relation, part) || self.equates_key_column(own, relation)
+                let has_key = |node: &Node| {
+                    self.equates(node, relation, part) || self.equates_key_column(node, relation)
                 };
-                operands.iter().any(|own| self.equates(own, relation, part))
+                operands.iter().any(|operand| self.equates(operand, relation, part))
                     && operands.iter().all(has_key)
             }
             NodeKind::Compare(
@@ -274,7 +281,7 @@ impl Guard<'_> {
             }
             NodeKind::Case { .. } | NodeKind::Call(..) => {
                 let mut condition = condition.clone();
-                condition.get_parts_mut().0.iter().any(|own| self.equates(own, relation, part))
+                condition.get_parts_mut().0.iter().any(|item| self.equates(item, relation, part))
             }
             _ => self.is_hidden_comparison(condition, relation, part),
         }
@@ -282,9 +289,10 @@ impl Guard<'_> {
 
     fn equates_key_column(&self, condition: &Node, relation: usize) -> bool {
         let table = self.relations[relation].table.expect("it has an index");
-        let columns = (0..table.columns.len()).filter(|&own| table.has_unique_key_within(&[own]));
+        let columns =
+            (0..table.columns.len()).filter(|&index| table.has_unique_key_within(&[index]));
         let mut parts = columns
-            .map(|own| Node::from_column(&relation.to_string(), &table.columns[own].name, 1));
+            .map(|column| Node::from_column(&relation.to_string(), &table.columns[column].name, 1));
         parts.any(|part| self.equates(condition, relation, &part))
     }
 
@@ -292,27 +300,30 @@ impl Guard<'_> {
     fn is_hidden_comparison(&self, node: &Node, relation: usize, part: &Node) -> bool {
         !self.is_strict
             && matches!(node.kind, NodeKind::Unsupported(_))
-            && self.outline.comparisons.iter().any(|own| {
+            && self.outline.comparisons.iter().any(|comparison| {
                 let is_part = |operand: &Operand| {
                     list_columns(part).iter().any(|(_, name)| **name == *operand.name)
                 };
                 relation == TARGET
-                    && own.is_required
-                    && own.result_if_different == Some(false)
-                    && own.operands.iter().any(is_part)
+                    && comparison.is_required
+                    && comparison.result_if_different == Some(false)
+                    && comparison.operands.iter().any(is_part)
             })
     }
 
     fn is_compared_with_argument(&self, relation: usize, part: &Node) -> bool {
         let compared = &self.outline.relations[TARGET].compared_columns;
         relation == TARGET
-            && list_columns(part).iter().any(|(_, name)| compared.iter().any(|own| **own == **name))
+            && list_columns(part)
+                .iter()
+                .any(|(_, name)| compared.iter().any(|candidate| **candidate == **name))
     }
 
     fn has_one_value(&self, node: &Node) -> bool {
-        let is_single = |own: usize| self.relations[own].is_single;
+        let is_single = |index: usize| self.relations[index].is_single;
         list_columns(node).iter().all(|(relation, _)| relation.parse().is_ok_and(is_single))
-            && !(self.is_strict && node.contains(|own| matches!(own, NodeKind::Unsupported(_))))
+            && !(self.is_strict
+                && node.contains(|character| matches!(character, NodeKind::Unsupported(_))))
     }
 
     /// Any number of rows can have NULL in a unique key.
@@ -321,7 +332,7 @@ impl Guard<'_> {
         else {
             return true;
         };
-        table.find_column(&name[1]).is_none_or(|own| table.columns[own].is_nullable)
+        table.find_column(&name[1]).is_none_or(|column| table.columns[column].is_nullable)
     }
 }
 
@@ -340,7 +351,7 @@ fn list_conjuncts(condition: &Node) -> Vec<Node> {
 
 /// `(relation, name)` of each resolved column in `node`.
 fn list_columns(node: &Node) -> BTreeSet<(String, String)> {
-    let columns = node.list_columns().into_iter().filter_map(|own| match own.kind {
+    let columns = node.list_columns().into_iter().filter_map(|column| match column.kind {
         NodeKind::Column(parts) => <[String; 2]>::try_from(parts).ok().map(Into::into),
         _ => None,
     });

@@ -61,7 +61,7 @@ pub(super) fn lower_with_clause(
     parameter_count: usize,
     text: StatementText,
 ) -> Result<Vec<StatementText>> {
-    let has_keyword = text.tokens.iter().any(|own| get_keyword(&own.token) == Keyword::WITH);
+    let has_keyword = text.tokens.iter().any(|token| get_keyword(&token.token) == Keyword::WITH);
     let Some(tree) = has_keyword.then(|| parse_tree(&text).ok()).flatten() else {
         return Ok(vec![text]);
     };
@@ -72,7 +72,10 @@ pub(super) fn lower_with_clause(
     };
     let Some(clause) = clause else { return Ok(vec![text]) };
     let find_index = |span: Span| {
-        text.tokens.iter().position(|own| own.span == span).expect("the tree has the tokens' spans")
+        text.tokens
+            .iter()
+            .position(|token| token.span == span)
+            .expect("the tree has the tokens' spans")
     };
     let start = find_index(clause.with_token.0.span);
     if clause.recursive {
@@ -85,8 +88,8 @@ pub(super) fn lower_with_clause(
         relations.extend(
             name.0
                 .last()
-                .and_then(|own| own.as_ident())
-                .map(|own| (find_index(own.span), name.0.len() > 1)),
+                .and_then(|item| item.as_ident())
+                .map(|item| (find_index(item.span), name.0.len() > 1)),
         );
         ControlFlow::Continue(())
     });
@@ -107,14 +110,14 @@ impl Lowering<'_> {
     fn add_table(&mut self, start: usize, end: usize) -> Result<()> {
         let keyword = start + find_top(&self.words[start..], Keyword::AS).expect("it has parsed");
         let open = (keyword..end)
-            .find(|&own| self.words[own].0.token == Token::LParen)
+            .find(|&index| self.words[index].0.token == Token::LParen)
             .expect("it has parsed");
         let (mut body, mut table_names) = self.replace_uses(open + 1..end)?;
         let (anchor, mut chooses_rows) = (self.words[end].0.span, false);
         let statement = is_change(&body).then_some(self.statements.len());
         let select = if statement.is_some() {
             table_names.clear();
-            let target = self.find_target(open + 1..end).map(|own| self.get_name(own));
+            let target = self.find_target(open + 1..end).map(|target| self.get_name(target));
             self.add_changed_table(
                 target.unwrap_or_default(),
                 get_keyword(&body[0].0.token) == Keyword::DELETE,
@@ -124,7 +127,7 @@ impl Lowering<'_> {
         } else {
             chooses_rows = [Keyword::LIMIT, Keyword::FETCH]
                 .into_iter()
-                .any(|own| find_top(&body, own).is_some());
+                .any(|item| find_top(&body, item).is_some());
             let position = find_top(&body, Keyword::FOR).unwrap_or(body.len());
             // Each evaluation of the subquery could lock other rows.
             if let Some((token, _)) = body.get(position).filter(|_| chooses_rows) {
@@ -161,7 +164,7 @@ impl Lowering<'_> {
         let is_result = clause_start == 0
             && !self.statements.is_empty()
             && !is_change(rest)
-            && rest.iter().all(|own| own.0.token != Token::LParen)
+            && rest.iter().all(|candidate| candidate.0.token != Token::LParen)
             && find_top(rest, Keyword::WHERE).is_none();
         if !is_result {
             let (rest, _) = self.replace_uses(start..self.words.len())?;
@@ -178,12 +181,17 @@ impl Lowering<'_> {
         while index < range.end {
             let (word, line) =
                 (self.words[index].clone(), self.words[index].0.span.start.line as usize);
-            let has_schema = self.relations.iter().find(|own| own.0 == index).map(|own| own.1);
+            let has_schema = self
+                .relations
+                .iter()
+                .find(|relation| relation.0 == index)
+                .map(|relation| relation.1);
             let (name, may_be_use) =
                 (self.get_name(index), has_schema == Some(false) && target != Some(index));
             index += 1;
             let name_count = table_names.len();
-            if let Some(table) = self.tables.iter_mut().rfind(|own| may_be_use && own.name == name)
+            if let Some(table) =
+                self.tables.iter_mut().rfind(|table| may_be_use && table.name == name)
             {
                 table.use_count += 1;
                 if table.chooses_rows && table.use_count > 1 {
@@ -196,7 +204,10 @@ impl Lowering<'_> {
                         "use it once, or pass the key of its row as an argument",
                     ));
                 }
-                table.statement.into_iter().for_each(|own| self.statements[own].is_row_read = true);
+                table
+                    .statement
+                    .into_iter()
+                    .for_each(|item| self.statements[item].is_row_read = true);
                 table_names.extend_from_slice(&table.table_names);
                 let span = word.0.span;
                 words.extend(
@@ -207,7 +218,9 @@ impl Lowering<'_> {
                 let alias_length = measure_alias(rest);
                 words.push(alias_length.checked_sub(1).map_or(word, |last| rest[last].clone()));
                 let has_own_list = alias_length > 0
-                    && rest.get(alias_length).is_some_and(|own| own.0.token == Token::LParen);
+                    && rest
+                        .get(alias_length)
+                        .is_some_and(|candidate| candidate.0.token == Token::LParen);
                 words.extend(
                     table.column_list.iter().filter(|_| !has_own_list).map(|(token, text)| {
                         (TokenWithSpan { span, ..token.clone() }, text.clone())
@@ -218,8 +231,10 @@ impl Lowering<'_> {
                 table_names.extend(has_schema.map(|_| name));
                 words.push(word);
             }
-            let used_name =
-                table_names[name_count..].iter().find(|own| self.may_be_changed(own)).cloned();
+            let used_name = table_names[name_count..]
+                .iter()
+                .find(|table_name| self.may_be_changed(table_name))
+                .cloned();
             if let Some(name) = used_name
                 .or_else(|| self.find_routine_name(index - 1).filter(|_| has_schema.is_none()))
             {
@@ -238,10 +253,10 @@ impl Lowering<'_> {
     fn add_changed_table(&mut self, name: String, is_deletion: bool) {
         let (schema, mut index) = (self.schema, self.changed_names.len());
         let (first_index, target) =
-            (index, schema.tables.iter().find(|own| *own.name.name == *name));
+            (index, schema.tables.iter().find(|table| *table.name.name == *name));
         let is_primary_key = |column: &str| {
-            target.is_some_and(|own| {
-                own.primary_key.iter().any(|&key| *own.columns[key].name == *column)
+            target.is_some_and(|target| {
+                target.primary_key.iter().any(|&key| *target.columns[key].name == *column)
             })
         };
         self.changed_names.push(name);
@@ -252,12 +267,12 @@ impl Lowering<'_> {
                         *key.referenced_table.name == *parent
                             && (is_deletion
                                 || index > first_index
-                                || !key.columns.iter().all(|(_, own)| is_primary_key(own)))
+                                || !key.columns.iter().all(|(_, item)| is_primary_key(item)))
                     });
                 if can_cascade
                     && !self.changed_names[first_index..]
                         .iter()
-                        .any(|own| **own == *table.name.name)
+                        .any(|changed_name| **changed_name == *table.name.name)
                 {
                     self.changed_names.push(table.name.name.to_string());
                 }
@@ -268,9 +283,9 @@ impl Lowering<'_> {
 
     /// A view, a partition or an inheritance parent can have the rows of any table.
     fn may_be_changed(&self, name: &str) -> bool {
-        self.changed_names.iter().any(|own| {
-            own == name
-                || is_indirect_relation(self.schema, own)
+        self.changed_names.iter().any(|changed_name| {
+            changed_name == name
+                || is_indirect_relation(self.schema, changed_name)
                 || is_indirect_relation(self.schema, name)
         })
     }
@@ -279,13 +294,14 @@ impl Lowering<'_> {
     fn find_routine_name(&self, index: usize) -> Option<String> {
         let name = self.get_name(index);
         let is_token = |offset: usize, token| {
-            self.words.get(index + offset).is_some_and(|own| own.0.token == token)
+            self.words.get(index + offset).is_some_and(|word| word.0.token == token)
         };
         // The schema lists only the functions that have arguments.
         let is_unknown = is_token(2, Token::RParen) && !ARGUMENTLESS_FUNCTIONS.contains(&&*name);
         let mut routines = self.schema.routines.iter();
         let is_call = is_token(1, Token::LParen)
-            && (is_unknown || routines.any(|own| own.can_access_rows && *own.name.name == *name));
+            && (is_unknown
+                || routines.any(|routine| routine.can_access_rows && *routine.name.name == *name));
         (is_call && !self.changed_names.is_empty()).then(|| format!("{name}()"))
     }
 
@@ -311,15 +327,13 @@ impl Lowering<'_> {
                 let table = bound.binder.relations[0].table;
                 let is_key = |names: &[String]| {
                     names.len() == table.primary_key.len()
-                        && table
-                            .primary_key
-                            .iter()
-                            .all(|&own| names.iter().any(|name| *table.columns[own].name == **name))
+                        && table.primary_key.iter().all(|&item| {
+                            names.iter().any(|name| *table.columns[item].name == **name)
+                        })
                 };
-                if conflict
-                    .as_ref()
-                    .is_some_and(|own| own.assignments.is_empty() || !is_key(&own.columns))
-                {
+                if conflict.as_ref().is_some_and(|conflict| {
+                    conflict.assignments.is_empty() || !is_key(&conflict.columns)
+                }) {
                     return Err(refuse());
                 }
                 target
@@ -333,7 +347,7 @@ impl Lowering<'_> {
         }
         let (table, name) = (
             &plan.rows[0].table,
-            Vec::from_iter(target.name.iter().map(|own| quote_identifier(own))),
+            Vec::from_iter(target.name.iter().map(|item| quote_identifier(item))),
         );
         let mut conditions = Vec::new();
         for (&column, value) in table.key.iter().zip(&plan.rows[0].key) {
@@ -356,7 +370,8 @@ impl Lowering<'_> {
 
     /// The index of the word that names the target of the change in `range`.
     fn find_target(&self, range: Range<usize>) -> Option<usize> {
-        let indexes = self.relations.iter().map(|own| own.0).filter(|own| range.contains(own));
+        let indexes =
+            self.relations.iter().map(|relation| relation.0).filter(|item| range.contains(item));
         indexes.min().filter(|_| is_change(&self.words[range.clone()]))
     }
 
@@ -373,8 +388,8 @@ fn get_keyword(token: &Token) -> Keyword {
 }
 
 fn is_change(words: &[Word]) -> bool {
-    words.first().is_some_and(|own| {
-        matches!(get_keyword(&own.0.token), Keyword::INSERT | Keyword::UPDATE | Keyword::DELETE)
+    words.first().is_some_and(|word| {
+        matches!(get_keyword(&word.0.token), Keyword::INSERT | Keyword::UPDATE | Keyword::DELETE)
     })
 }
 
@@ -386,7 +401,7 @@ fn find_top(words: &[Word], keyword: Keyword) -> Option<usize> {
         depth += i32::from(*token == Token::LParen) - i32::from(*token == Token::RParen);
         depth == 0
             && get_keyword(token) == keyword
-            && words[..index].last().is_none_or(|own| own.0.token != Token::Period)
+            && words[..index].last().is_none_or(|word| word.0.token != Token::Period)
     })
 }
 
@@ -397,7 +412,7 @@ fn measure_alias(words: &[Word]) -> usize {
         CROSS, EXCEPT, FETCH, FOR, FULL, GROUP, HAVING, INNER, INTERSECT, JOIN, LEFT, LIMIT,
         NATURAL, OFFSET, ON, ORDER, RETURNING, RIGHT, UNION, USING, WHERE, WINDOW,
     ];
-    match words.first().map(|own| &own.0.token) {
+    match words.first().map(|word| &word.0.token) {
         Some(Token::Word(word)) if word.keyword == AS => 2,
         Some(Token::Word(word)) => usize::from(!clauses.contains(&word.keyword)),
         _ => 0,
@@ -407,6 +422,6 @@ fn measure_alias(words: &[Word]) -> usize {
 /// The words of the canonical text `sql`, all at `span`.
 fn create_words(sql: &str, span: Span) -> Vec<Word> {
     let tokens =
-        tokenize(sql).0.into_iter().filter(|(own, _)| !matches!(own.token, Token::Whitespace(_)));
-    tokens.map(|(own, range)| (TokenWithSpan { span, ..own }, sql[range].to_owned())).collect()
+        tokenize(sql).0.into_iter().filter(|(item, _)| !matches!(item.token, Token::Whitespace(_)));
+    tokens.map(|(item, range)| (TokenWithSpan { span, ..item }, sql[range].to_owned())).collect()
 }

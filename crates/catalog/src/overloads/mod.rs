@@ -64,8 +64,10 @@ impl Overload {
     /// Like [`Self::may_affect_query`], for a plan whose SQL is unknown. It also compares the types.
     /// `search_path` is that of its deployment.
     pub fn matches_query(&self, catalog: &Catalog, name: &str, search_path: &[String]) -> bool {
-        let is_visible =
-            self.schema.iter().all(|own| own == "pg_catalog" || search_path.contains(own));
+        let is_visible = self
+            .schema
+            .iter()
+            .all(|candidate| candidate == "pg_catalog" || search_path.contains(candidate));
         list_operations(catalog, name).iter().any(|operation| {
             // PostgreSQL has resolved a delegated call, but for the base types of its operands.
             let is_candidate = if operation.call.is_some() { self.has_domain } else { is_visible };
@@ -145,8 +147,9 @@ pub(crate) fn check_overloads(
 ) -> Result<(), Problem> {
     let operations = list_operations(catalog, name);
     // The binder delegates each cast that has a function, and that function can be an overload too.
-    let casts =
-        overloads.iter().filter(|own| own.is_cast() && used_identities.contains(&own.identity));
+    let casts = overloads
+        .iter()
+        .filter(|overload| overload.is_cast() && used_identities.contains(&overload.identity));
     let cast_types = Vec::from_iter(casts.map(|cast| &cast.parameter_types[..1]));
     let candidates = overloads.iter().filter(|overload| {
         let may_be_cast_function = cast_types.contains(&&overload.parameter_types[..])

@@ -32,9 +32,10 @@ impl Operand {
     /// Whether PostgreSQL may pass it to a parameter of `parameter_type`.
     fn accepts(&self, parameter_type: &Option<Type>) -> bool {
         let Some(parameter_type) = parameter_type else { return true };
-        let is_time = |own: &Type| matches!(own, Type::Date | Type::Timestamp | Type::TimestampTz);
+        let is_time =
+            |item: &Type| matches!(item, Type::Date | Type::Timestamp | Type::TimestampTz);
         let is_related =
-            |own: &Type| match (own.get_scalar_type(), parameter_type.get_scalar_type()) {
+            |item: &Type| match (item.get_scalar_type(), parameter_type.get_scalar_type()) {
                 (Type::Enum(left), Type::Enum(right)) => left.name == right.name,
                 (Type::Other(left), Type::Other(right)) => left.name == right.name,
                 (left, right) => {
@@ -72,7 +73,7 @@ impl Operation {
             && !overload
                 .parameter_types
                 .iter()
-                .all(|own| own.as_ref().is_some_and(Type::is_integer));
+                .all(|parameter_type| parameter_type.as_ref().is_some_and(Type::is_integer));
         let mut pairs = self.operands.iter().zip(&overload.parameter_types);
         self.has_name(&overload.name)
             && self.operands.len() <= overload.parameter_types.len()
@@ -156,19 +157,22 @@ fn add_expression(root: &Expr, plan: Option<&QueryPlan>, operations: &mut Vec<Op
             Expr::Compare { comparison, left, right }
             | Expr::CompareArray { comparison, left, array: right, .. } => {
                 let operands =
-                    [left, right].map(|own| describe(own, Some(&comparison.operand_type)));
+                    [left, right].map(|item| describe(item, Some(&comparison.operand_type)));
                 (list_comparison_names(comparison.operator), operands.into())
             }
             Expr::Call { function, arguments, .. } => (
                 list_function_names(*function),
-                arguments.iter().map(|own| describe(own, None)).collect(),
+                arguments.iter().map(|argument| describe(argument, None)).collect(),
             ),
             Expr::Cast { from, to, .. } => {
                 (&[SqlCall::CAST][..], [from, to].map(Operand::from_type).into())
             }
             Expr::Sql(call) => {
                 let pairs = call.arguments.iter().zip(&call.argument_types);
-                (&[][..], pairs.map(|(own, value_type)| describe(own, Some(value_type))).collect())
+                (
+                    &[][..],
+                    pairs.map(|(item, value_type)| describe(item, Some(value_type))).collect(),
+                )
             }
             _ => return,
         };

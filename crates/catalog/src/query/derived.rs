@@ -13,7 +13,8 @@ pub(super) fn check_device_evaluation(plan: &QueryPlan, line: usize) -> Result<(
     let mut refusal = None;
     for root in plan.iter_expressions() {
         root.visit(&mut |expr| {
-            let Some(collation) = expr.get_collation().filter(|own| !own.is_exact()) else {
+            let Some(collation) = expr.get_collation().filter(|collation| !collation.is_exact())
+            else {
                 return;
             };
             let operation = match expr {
@@ -27,7 +28,8 @@ pub(super) fn check_device_evaluation(plan: &QueryPlan, line: usize) -> Result<(
                     "change letter case"
                 }
                 Expr::Compare { comparison, left, right } => {
-                    let has_rank = |own: &Expr| !own.has_column() || own.list_outcomes().is_some();
+                    let has_rank =
+                        |expr: &Expr| !expr.has_column() || expr.list_outcomes().is_some();
                     if collation.is_deterministic()
                         && comparison.operand_type == Type::Text(None)
                         && has_rank(left)
@@ -65,7 +67,7 @@ pub(super) fn create_device_parameters(
 ) -> Vec<Parameter> {
     let indexes = parameter_types.len() - formulas.len()..;
     let create_parameter = |(formula, index): (Formula, usize)| {
-        let is_read = |root: &Expr| root.contains(|own| *own == Expr::Parameter(index));
+        let is_read = |root: &Expr| root.contains(|character| *character == Expr::Parameter(index));
         let is_limit = matches!(formula, Formula::Limit(_));
         let is_intermediate = !is_limit && !plan.iter_expressions().any(is_read);
         Parameter {
@@ -116,16 +118,20 @@ pub(crate) fn compose_derived_query(
         );
     }
     let is_claim =
-        |own: &Expr| matches!(own, Expr::Parameter(index) if plan.parameters[*index].is_claim);
-    let mut formulas = plan.parameters.iter().flat_map(|own| &own.device_value);
+        |expr: &Expr| matches!(expr, Expr::Parameter(index) if plan.parameters[*index].is_claim);
+    let mut formulas = plan.parameters.iter().flat_map(|parameter| &parameter.device_value);
     if plan.iter_expressions().any(|root| root.contains(is_claim))
-        || formulas.any(|own| own.formula.iter_operands().any(|root| root.contains(is_claim)))
+        || formulas
+            .any(|formula| formula.formula.iter_operands().any(|root| root.contains(is_claim)))
     {
         return refuse("read a claim", "move that condition or value into that query");
     }
-    let limit_index =
-        plan.parameters.iter().position(|own| own.device_value.is_some() && !own.is_clock());
-    let constant_limit = plan.limit.map(|own| Expr::Literal(Value::Int(own.into()), Type::Int8));
+    let limit_index = plan
+        .parameters
+        .iter()
+        .position(|parameter| parameter.device_value.is_some() && !parameter.is_clock());
+    let constant_limit =
+        plan.limit.map(|limit| Expr::Literal(Value::Int(limit.into()), Type::Int8));
     let order = plan.order.iter().map(|key| OrderExpr {
         expr: plan.fields[key.index].expr.clone(),
         key: SortKey { index: 0, ..key.clone() },

@@ -15,7 +15,7 @@ pub(crate) fn plan_hashing(plan: &QueryPlan, declared_sources: &[usize]) -> Opti
         match &plan.output {
         Output::Rows { column_count } => field < *column_count,
         Output::Groups { columns, .. } => columns.iter().any(|column| {
-            matches!(column.value, GroupValue::Field(own) | GroupValue::CountIf(own) if own == field)
+            matches!(column.value, GroupValue::Field(item) | GroupValue::CountIf(item) if item == field)
         }),
     }
     };
@@ -41,7 +41,8 @@ pub(crate) fn plan_hashing(plan: &QueryPlan, declared_sources: &[usize]) -> Opti
         ..Hashing::default()
     };
     let sources = hashing.list_sources(plan).into_iter();
-    let tables: BTreeSet<_> = sources.map(|own| plan.sources[own].table.name.clone()).collect();
+    let tables: BTreeSet<_> =
+        sources.map(|source| plan.sources[source].table.name.clone()).collect();
     hashing.tables = tables.into_iter().collect();
     (!hashing.tables.is_empty()).then_some(hashing)
 }
@@ -58,7 +59,7 @@ pub(super) fn check_sort_fields(
     for &(field, line) in sort_fields.iter().filter(|(field, _)| *field >= column_count) {
         let columns = collect_columns(&plan.fields[field].expr);
         let Some(column) =
-            columns.difference(&readable).find(|own| !input_sources.contains(&own.source))
+            columns.difference(&readable).find(|item| !input_sources.contains(&item.source))
         else {
             continue;
         };
@@ -83,7 +84,7 @@ fn find_readable_columns(plan: &QueryPlan, declared_sources: &[usize]) -> BTreeS
     let selected_fields: Vec<usize> = match &plan.output {
         Output::Rows { column_count } => (0..*column_count).collect(),
         Output::Groups { columns, group_fields, .. } => (group_fields.iter().copied())
-            .filter(|&field| columns.iter().any(|own| own.value == GroupValue::Field(field)))
+            .filter(|&field| columns.iter().any(|column| column.value == GroupValue::Field(field)))
             .collect(),
     };
     let members =
@@ -96,8 +97,8 @@ fn find_readable_columns(plan: &QueryPlan, declared_sources: &[usize]) -> BTreeS
     readable.extend(declared_sources.iter().flat_map(|&source| iter_key_columns(plan, source)));
     // Each pass follows at least one more link of the tree.
     for _ in 1..plan.sources.len() {
-        for (source, own) in plan.sources.iter().enumerate() {
-            let Some(link) = &own.link else { continue };
+        for (source, item) in plan.sources.iter().enumerate() {
+            let Some(link) = &item.link else { continue };
             for &(parent_column, column) in &link.columns {
                 let parent = ColumnRef { source: link.parent, column: parent_column };
                 let child = ColumnRef { source, column };

@@ -71,7 +71,7 @@ fn is_searchable(expr: &Expr, indexed: &[usize]) -> bool {
         Expr::And(operands) => operands.iter().any(|operand| is_searchable(operand, indexed)),
         Expr::Or(operands) => operands.iter().all(|operand| is_searchable(operand, indexed)),
         Expr::IsNull(operand) => {
-            matches!(**operand, Expr::Column(own) if indexed.contains(&own.column))
+            matches!(**operand, Expr::Column(column) if indexed.contains(&column.column))
         }
         _ => get_searched_column(expr).is_some_and(|column| indexed.contains(&column)),
     }
@@ -95,8 +95,8 @@ fn get_searched_column(expr: &Expr) -> Option<usize> {
         _ => return None,
     };
     match operands {
-        [Expr::Column(own), other] | [other, Expr::Column(own)] if !reads_rows(other) => {
-            Some(own.column)
+        [Expr::Column(column), other] | [other, Expr::Column(column)] if !reads_rows(other) => {
+            Some(column.column)
         }
         _ => None,
     }
@@ -128,7 +128,8 @@ fn implies(known: &Expr, required: &Expr) -> bool {
         return left == right && values.iter().all(|value| allowed.contains(value));
     }
     known == required
-        || get_not_null_column(required).is_some_and(|own| get_searched_column(known) == Some(own))
+        || get_not_null_column(required)
+            .is_some_and(|column| get_searched_column(known) == Some(column))
 }
 
 fn get_not_null_column(expr: &Expr) -> Option<usize> {

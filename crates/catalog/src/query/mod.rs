@@ -62,11 +62,11 @@ impl CompiledQuery {
     /// What a derived query reads of a composed query with the result `columns`. Only the fields and
     /// parameters of its plan have a meaning.
     pub fn from_composed_result(part: &Self, name: &str, columns: Vec<ColumnSchema>) -> Self {
-        let fields = columns.iter().enumerate().map(|(column, own)| muster_plan::Field {
-            name: own.name.clone(),
+        let fields = columns.iter().enumerate().map(|(column, item)| muster_plan::Field {
+            name: item.name.clone(),
             expr: Expr::Column(ColumnRef { source: 0, column }),
-            value_type: own.value_type.clone().expect("a result column has a type"),
-            is_nullable: own.is_nullable,
+            value_type: item.value_type.clone().expect("a result column has a type"),
+            is_nullable: item.is_nullable,
         });
         let (fields, key_fields) = (fields.collect(), Vec::new());
         let plan = QueryPlan { name: name.into(), fields, key_fields, ..part.plan.clone() };
@@ -128,12 +128,12 @@ pub(crate) fn compile_select<'a>(
     }
     let tree = sources::build_source_tree(&binder, &block)?;
     let joined: Vec<_> =
-        tree.sources[..block.relations.len()].iter().map(|own| own.relation).collect();
+        tree.sources[..block.relations.len()].iter().map(|source| source.relation).collect();
     let mut output = output::plan_output(
         &mut binder,
         select,
         &joined,
-        parent.map(|own| &own.plan),
+        parent.map(|parent| &parent.plan),
         &annotations.inputs,
     )?;
     for source in &tree.sources[joined.len()..] {
@@ -144,7 +144,7 @@ pub(crate) fn compile_select<'a>(
     let list_sources = |names: &NameList| {
         Vec::from_iter(
             (0..tree.sources.len())
-                .filter(|&own| names.has_table(&binder.relations[tree.sources[own].relation])),
+                .filter(|&index| names.has_table(&binder.relations[tree.sources[index].relation])),
         )
     };
     let input_sources = list_sources(&annotations.inputs);
@@ -218,15 +218,23 @@ fn renumber_sources(
 ) -> Vec<Source> {
     let relations: Vec<_> = tree.sources.iter().map(|source| source.relation).collect();
     let find_source = |relation| {
-        relations.iter().position(|&own| own == relation).expect("every relation is placed")
+        relations
+            .iter()
+            .position(|&candidate| candidate == relation)
+            .expect("every relation is placed")
     };
-    let mut tables: Vec<_> =
-        relations.iter().map(|&own| TableBuilder::new(binder.relations[own].table)).collect();
+    let mut tables: Vec<_> = relations
+        .iter()
+        .map(|&relation| TableBuilder::new(binder.relations[relation].table))
+        .collect();
     let fields = output.fields.iter_mut().map(|field| &mut field.expr);
-    let conjuncts =
-        tree.sources.iter_mut().flat_map(|own| own.filter.iter_mut().chain(&mut own.residual));
-    generated_columns.iter_mut().for_each(|own| own.source = find_source(own.source));
-    for expr in fields.chain(conjuncts).chain(generated_columns.iter_mut().map(|own| &mut own.expr))
+    let conjuncts = tree
+        .sources
+        .iter_mut()
+        .flat_map(|source| source.filter.iter_mut().chain(&mut source.residual));
+    generated_columns.iter_mut().for_each(|column| column.source = find_source(column.source));
+    for expr in
+        fields.chain(conjuncts).chain(generated_columns.iter_mut().map(|column| &mut column.expr))
     {
         rewrite_leaves(expr, &mut |leaf| match leaf {
             Expr::Column(column) => {
@@ -245,8 +253,9 @@ fn renumber_sources(
         }
     }
     let sources = tree.sources.into_iter().zip(tables).map(|(source, mut table)| {
-        let columns = binder.non_null_columns.iter().filter(|own| own.source == source.relation);
-        let non_null_columns = columns.map(|own| table.add_column(own.column)).collect();
+        let columns =
+            binder.non_null_columns.iter().filter(|column| column.source == source.relation);
+        let non_null_columns = columns.map(|column| table.add_column(column.column)).collect();
         let BoundSource { link, filter, residual, .. } = source;
         Source { table: table.build(), link, filter, residual, non_null_columns }
     });

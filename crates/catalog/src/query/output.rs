@@ -146,7 +146,7 @@ impl OutputBuilder<'_, '_> {
 
     fn find_sort_field(&mut self, node: &Node, column_count: usize) -> Result<(usize, Derivation)> {
         let names: Vec<_> =
-            self.fields[..column_count].iter().map(|own| own.name.clone()).collect();
+            self.fields[..column_count].iter().map(|field| field.name.clone()).collect();
         if let Some(index) = find_output_column(node, &names)? {
             return Ok((index, self.collations[index].clone()));
         }
@@ -251,7 +251,7 @@ impl OutputBuilder<'_, '_> {
                 _ => &Type::Int8,
             };
             let is_determined =
-                |field| columns.iter().any(|own| own.value == GroupValue::Field(field));
+                |field| columns.iter().any(|column| column.value == GroupValue::Field(field));
             if matches!(column.value, GroupValue::Field(_)) || !(0..group_count).all(is_determined)
             {
                 break_ties(&mut order, index, value_type);

@@ -131,7 +131,9 @@ impl Rewriter<'_> {
         }
         let claim_count = self.applied.claims.len();
         let (mut permissive, mut restrictive) = (Vec::new(), Vec::new());
-        for policy in self.schema.policies.iter().filter(|own| own.applies_to(&table.name, role)) {
+        for policy in
+            self.schema.policies.iter().filter(|policy| policy.applies_to(&table.name, role))
+        {
             let mut node = parse_expression(&policy.condition).ok_or_else(|| {
                 refuse(
                     format!("a policy of {} cannot be parsed: {}", table.name, policy.condition),
@@ -164,7 +166,7 @@ impl Rewriter<'_> {
             1 => permissive.remove(0),
             _ => Node { kind: NodeKind::Or(permissive), line },
         };
-        Ok(Some(restrictive.into_iter().fold(any_permissive, |all, own| conjoin(Some(all), own))))
+        Ok(Some(restrictive.into_iter().fold(any_permissive, |all, item| conjoin(Some(all), item))))
     }
 
     /// Returns whether `node` read a claim.
@@ -199,7 +201,7 @@ impl Rewriter<'_> {
             NodeKind::Column(name) => {
                 let column = name.pop().unwrap_or_default();
                 let inner = name.last().filter(|qualifier| **qualifier != *table.name.name);
-                *name = vec![inner.map_or_else(|| alias.to_owned(), |own| rename(own)), column];
+                *name = vec![inner.map_or_else(|| alias.to_owned(), |item| rename(item)), column];
             }
             NodeKind::Unsupported(problem) => problem.line = line,
             _ => {}
@@ -208,7 +210,7 @@ impl Rewriter<'_> {
         if let Some(select) = subquery {
             select.line = line;
             for item in &mut select.from {
-                item.alias = item.alias.as_ref().or(item.name.last()).map(|own| rename(own));
+                item.alias = item.alias.as_ref().or(item.name.last()).map(|alias| rename(alias));
                 item.line = line;
             }
             operands.extend(select.list_nodes_mut());

@@ -10,7 +10,7 @@ use crate::syntax::{Node, NodeKind, Select, SelectItem};
 /// Only whether `condition` is true matters. A subquery that has no proven rewrite stays.
 pub(super) fn rewrite_scalar_subqueries(schema: &Schema, condition: &mut Node) {
     if let NodeKind::And(operands) | NodeKind::Or(operands) = &mut condition.kind {
-        return operands.iter_mut().for_each(|own| rewrite_scalar_subqueries(schema, own));
+        return operands.iter_mut().for_each(|operand| rewrite_scalar_subqueries(schema, operand));
     }
     rewrite_null_safe_test(schema, condition);
     if let Some(mut select) = take_subquery(schema, condition, true) {
@@ -45,8 +45,8 @@ fn is_non_null_constant(node: &Node) -> bool {
 
 fn rewrite_nested_conditions(schema: &Schema, node: &mut Node) {
     let (operands, subquery) = node.get_parts_mut();
-    operands.into_iter().for_each(|own| rewrite_nested_conditions(schema, own));
-    if let Some(condition) = subquery.and_then(|own| own.condition.as_mut()) {
+    operands.into_iter().for_each(|operand| rewrite_nested_conditions(schema, operand));
+    if let Some(condition) = subquery.and_then(|subquery| subquery.condition.as_mut()) {
         rewrite_scalar_subqueries(schema, condition);
     }
 }
@@ -61,7 +61,7 @@ fn take_subquery(schema: &Schema, node: &mut Node, is_condition: bool) -> Option
                 return None;
             };
             let keeps_row =
-                |limit: &Node| matches!(&limit.kind, NodeKind::Number(own) if own == "1");
+                |limit: &Node| matches!(&limit.kind, NodeKind::Number(number) if number == "1");
             let is_lookup = matches!(column.kind, NodeKind::Column(_))
                 && !select.may_group()
                 && select.limit.iter().all(keeps_row)
@@ -73,7 +73,7 @@ fn take_subquery(schema: &Schema, node: &mut Node, is_condition: bool) -> Option
         Compare(IsDistinctFrom, ..) => None,
         CompareArray { is_all, .. } if *is_all || !is_condition => None,
         Compare(..) | CompareArray { .. } | Cast(..) | Not(_) => {
-            node.get_parts_mut().0.into_iter().find_map(|own| take_subquery(schema, own, false))
+            node.get_parts_mut().0.into_iter().find_map(|item| take_subquery(schema, item, false))
         }
         _ => None,
     }

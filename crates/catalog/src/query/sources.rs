@@ -68,7 +68,8 @@ impl TreeBuilder<'_, '_> {
         let filter = take_filter(&mut conjuncts, root);
         let mut sources =
             vec![BoundSource { relation: root, link: None, filter, residual: vec![] }];
-        let mut remaining: Vec<_> = block.relations.iter().filter(|&&own| own != root).collect();
+        let mut remaining: Vec<_> =
+            block.relations.iter().filter(|&&relation| relation != root).collect();
         while let Some(&&first) = remaining.first() {
             let placed: Vec<_> = sources.iter().map(|source| source.relation).collect();
             let next = remaining.iter().enumerate().find_map(|(position, &&relation)| {
@@ -106,18 +107,18 @@ impl TreeBuilder<'_, '_> {
         placed: &[usize],
         conjuncts: &[Expr],
     ) -> Option<usize> {
-        let own = &self.binder.relations[relation];
-        let mut on_columns = own.left_join.iter().flatten().flat_map(collect_columns);
+        let own_relation = &self.binder.relations[relation];
+        let mut on_columns = own_relation.left_join.iter().flatten().flat_map(collect_columns);
         if !on_columns.all(|column| column.source == relation || placed.contains(&column.source)) {
             return None;
         }
-        let conjuncts = own.left_join.as_deref().unwrap_or(conjuncts);
+        let conjuncts = own_relation.left_join.as_deref().unwrap_or(conjuncts);
         placed.iter().copied().find(|&parent| {
             let linked = conjuncts.iter().filter_map(|expr| get_link_pair(expr, parent, relation));
             let mut columns: Vec<_> = linked.map(|(_, column)| column).collect();
             let is_linked = !columns.is_empty();
             columns.extend(list_constant_columns(conjuncts, relation));
-            is_linked && own.table.has_unique_key_within(&columns)
+            is_linked && own_relation.table.has_unique_key_within(&columns)
         })
     }
 
@@ -181,7 +182,8 @@ impl TreeBuilder<'_, '_> {
             let pairs = conjuncts.iter().filter_map(|expr| get_link_pair(expr, parent, head));
             (pairs.count(), !list_constant_columns(&conjuncts, head).is_empty(), parent == root)
         };
-        let pairs = relations.iter().flat_map(|&head| parents.iter().map(move |&own| (head, own)));
+        let pairs =
+            relations.iter().flat_map(|&head| parents.iter().map(move |&parent| (head, parent)));
         let (head, parent) = pairs.rev().max_by_key(count_links).expect("a block has a relation");
         let (link_count, has_constant_column, _) = count_links(&(head, parent));
         let is_outer = |relation: &usize| !relations.contains(relation);
@@ -232,7 +234,7 @@ impl TreeBuilder<'_, '_> {
 /// Returns `(parent column, own column)` if `expr` equates them.
 fn get_link_pair(expr: &Expr, parent: usize, relation: usize) -> Option<(usize, usize)> {
     match get_column_equality(expr, relation)? {
-        (own, Expr::Column(other)) if other.source == parent => Some((other.column, own)),
+        (item, Expr::Column(other)) if other.source == parent => Some((other.column, item)),
         _ => None,
     }
 }
@@ -245,7 +247,8 @@ fn list_constant_columns(conjuncts: &[Expr], relation: usize) -> Vec<usize> {
 
 fn take_filter(conjuncts: &mut Vec<Expr>, relation: usize) -> Vec<Expr> {
     let is_filter = |expr: &mut Expr| {
-        !contains_subquery(expr) && collect_columns(expr).iter().all(|own| own.source == relation)
+        !contains_subquery(expr)
+            && collect_columns(expr).iter().all(|column| column.source == relation)
     };
     conjuncts.extract_if(.., is_filter).collect()
 }

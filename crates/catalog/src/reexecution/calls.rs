@@ -142,7 +142,10 @@ impl<'t> Translator<'_, 't> {
         let operator = node.get_number("opno").and_then(|id| self.statement.operators.get(&id));
         if let (Some(operator), [_, pattern]) = (operator, node.get_list("args")) {
             let ends_with_constant = pattern.get_kind() == "OPEXPR"
-                && pattern.get_list("args").last().is_some_and(|own| own.get_kind() == "CONST");
+                && pattern
+                    .get_list("args")
+                    .last()
+                    .is_some_and(|candidate| candidate.get_kind() == "CONST");
             self.effects.has_pattern_argument |=
                 operator.contains("~~") && combined.has_argument && !ends_with_constant;
         }
@@ -243,7 +246,7 @@ impl<'t> Translator<'_, 't> {
             return Ok(None);
         };
         let Some([statement]) =
-            function.statements.as_deref().filter(|own| own.iter().all(&is_accepted))
+            function.statements.as_deref().filter(|statement| statement.iter().all(&is_accepted))
         else {
             return Ok(None);
         };
@@ -310,11 +313,11 @@ impl<'t> Translator<'_, 't> {
         let (name, arguments) = self.match_call(node);
         match (node.get_kind(), name.as_str(), arguments) {
             (_, "auth.jwt", []) => true,
-            (_, "pg_catalog.current_setting", [setting, ..]) => {
-                setting.read_text_constant().is_some_and(|own| own == "request.jwt.claims")
-            }
+            (_, "pg_catalog.current_setting", [setting, ..]) => setting
+                .read_text_constant()
+                .is_some_and(|constant| constant == "request.jwt.claims"),
             ("NULLIFEXPR", _, [operand, empty]) => {
-                empty.read_text_constant().is_some_and(|own| own.is_empty())
+                empty.read_text_constant().is_some_and(|constant| constant.is_empty())
                     && self.is_payload(operand)
             }
             ("COERCEVIAIO", ..) => self.is_payload(node.get_field("arg")),

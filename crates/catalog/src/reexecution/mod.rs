@@ -84,13 +84,15 @@ fn compile_statement<'a>(
     let types = (0..definition.parameter_names.len())
         .map(|index| Some(resolved.parameter_types.get(index)?.1.clone()));
     let statement_parameters = definition.create_parameters(&Vec::from_iter(types))?;
-    let convert_parameter =
-        |own: &Parameter| Parameter { value_type: get_device_type(&own.value_type), ..own.clone() };
+    let convert_parameter = |parameter: &Parameter| Parameter {
+        value_type: get_device_type(&parameter.value_type),
+        ..parameter.clone()
+    };
     let parameters = Vec::from_iter(statement_parameters.iter().map(convert_parameter));
     let arguments = parameters
         .iter()
         .enumerate()
-        .map(|(index, own)| Value::from_parameter(index, own.is_claim));
+        .map(|(index, item)| Value::from_parameter(index, item.is_claim));
     let context = Context { arguments: arguments.collect(), ..Context::default() };
 
     let mut translator =
@@ -134,11 +136,14 @@ fn compile_statement<'a>(
         excluded: None,
         generated: Vec::new(),
         unordered_columns: BTreeSet::new(),
-        parameter_types: parameters.iter().map(|own| Some(own.value_type.clone())).collect(),
+        parameter_types: parameters
+            .iter()
+            .map(|parameter| Some(parameter.value_type.clone()))
+            .collect(),
     };
     let mut access = definition.get_access();
-    let claims = parameters.iter().enumerate().filter(|(_, own)| own.is_claim);
-    access.claims = claims.map(|(index, own)| (index, own.name.to_string())).collect();
+    let claims = parameters.iter().enumerate().filter(|(_, item)| item.is_claim);
+    access.claims = claims.map(|(index, item)| (index, item.name.to_string())).collect();
     check_resolved_access(&access, &statement, &derived_relations, &exempt_relations, references)?;
 
     let views = resolved.relations.values().filter(|relation| relation.view.is_some());
@@ -269,7 +274,7 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
         for &index in &block.relations {
             let relation = &translator.relations[index];
             let columns = Vec::from_iter(
-                translator.used_columns[&index].iter().map(|&own| &relation.table.columns[own]),
+                translator.used_columns[&index].iter().map(|&item| &relation.table.columns[item]),
             );
             // The change stream does not carry a generated column.
             let is_streamed =
@@ -319,8 +324,10 @@ fn list_origins(
 ) -> Vec<RowOrigin> {
     // The rows of a derived relation with one source are that source's.
     let find_row_source = |mut relation: usize| {
-        while let Some(derived) =
-            translator.derived_relations.iter().find(|own| own.relation == relation)
+        while let Some(derived) = translator
+            .derived_relations
+            .iter()
+            .find(|derived_relation| derived_relation.relation == relation)
         {
             match derived.sources.as_deref()? {
                 &[source] => relation = source,
@@ -332,14 +339,15 @@ fn list_origins(
     let mut origins = BTreeMap::<usize, RowOrigin>::new();
     for (index, (value, (_, result_type))) in values.iter().zip(columns).enumerate() {
         let Some((column, source)) =
-            value.find_column().and_then(|own| Some((own, find_row_source(own.source)?)))
+            value.find_column().and_then(|column| Some((column, find_row_source(column.source)?)))
         else {
             continue;
         };
         let table = translator.relations[source].table;
         let schema = &table.columns[column.column];
-        let has_result_type = |own: &Type| {
-            !matches!(own, Type::Char(_)) && own.strip_modifier() == result_type.strip_modifier()
+        let has_result_type = |candidate: &Type| {
+            !matches!(candidate, Type::Char(_))
+                && candidate.strip_modifier() == result_type.strip_modifier()
         };
         let Some(value_type) = schema.value_type.clone().filter(has_result_type) else { continue };
         let origin = origins.entry(source).or_insert_with(|| RowOrigin {
@@ -357,7 +365,7 @@ fn list_origins(
     let add_key = |(source, mut origin): (usize, RowOrigin)| {
         let table = translator.relations[source].table;
         let find_column = |&key: &usize| {
-            origin.table.columns.iter().position(|own| own.name == table.columns[key].name)
+            origin.table.columns.iter().position(|column| column.name == table.columns[key].name)
         };
         origin.table.key = table.primary_key.iter().map(find_column).collect::<Option<_>>()?;
         (!origin.table.key.is_empty()).then_some(origin)

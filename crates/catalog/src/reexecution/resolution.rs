@@ -176,7 +176,7 @@ async fn resolve_in_transaction(
     role: Option<&str>,
 ) -> Result<Option<ResolvedStatement>, Error> {
     let prepared = client.prepare(&remove_null_tests(sql)).await?;
-    let type_names = Vec::from_iter(prepared.params().iter().map(|own| get_name(own).to_sql()));
+    let type_names = Vec::from_iter(prepared.params().iter().map(|item| get_name(item).to_sql()));
     let function_sql = format!(
         "CREATE FUNCTION pg_temp.muster_probe({}) RETURNS void BEGIN ATOMIC {sql}; END",
         type_names.join(", ")
@@ -197,14 +197,14 @@ async fn resolve_in_transaction(
     let Some(trees) = parse_statements(body.get(0)) else { return Ok(None) };
     let text = body.get::<_, &str>(1).trim_start_matches("BEGIN ATOMIC").trim_end_matches("END");
     let columns =
-        prepared.columns().iter().map(|own| (own.name().to_owned(), convert_type(own.type_())));
+        prepared.columns().iter().map(|item| (item.name().to_owned(), convert_type(item.type_())));
     let mut statement = ResolvedStatement {
         trees,
         sql: text.trim().trim_end_matches(';').into(),
         parameter_types: prepared
             .params()
             .iter()
-            .map(|own| (get_name(own), convert_type(own)))
+            .map(|item| (get_name(item), convert_type(item)))
             .collect(),
         columns: columns.collect(),
         settings,

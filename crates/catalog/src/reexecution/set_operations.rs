@@ -35,8 +35,9 @@ impl<'t> Translator<'_, 't> {
         let (query, root) = (scope.query, scope.query.get_field("setOperations"));
         let mut definitions =
             scope.parent.iter().flat_map(|parent| parent.query.get_list("cteList"));
-        let is_recursive = definitions.any(|own| {
-            own.is_true("cterecursive") && std::ptr::eq(own.get_field("ctequery"), query)
+        let is_recursive = definitions.any(|definition| {
+            definition.is_true("cterecursive")
+                && std::ptr::eq(definition.get_field("ctequery"), query)
         });
         let mut branches = Vec::new();
         self.add_branches(root.get_field("larg"), scope, block, &mut branches)?;
@@ -142,7 +143,10 @@ impl<'t> Translator<'_, 't> {
             let outer =
                 self.blocks.iter().chain([root]).find(|block| block.conjuncts.contains(&marker));
             let find_index = |column: ColumnRef| {
-                operation.columns.iter().position(|own| own.find_column() == Some(column))
+                operation
+                    .columns
+                    .iter()
+                    .position(|candidate| candidate.find_column() == Some(column))
             };
             let is_on_result = |conjunct: &&Expr| {
                 !contains_subquery(conjunct)
@@ -156,7 +160,7 @@ impl<'t> Translator<'_, 't> {
             for (branch, mut condition) in operation
                 .branches
                 .iter()
-                .flat_map(|own| conditions.iter().map(move |it| (own, it.clone())))
+                .flat_map(|branch| conditions.iter().map(move |it| (branch, it.clone())))
             {
                 let mut has_columns = true;
                 rewrite_leaves(&mut condition, &mut |leaf| {

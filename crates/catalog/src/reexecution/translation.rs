@@ -389,8 +389,8 @@ impl<'a, 't> Translator<'a, 't> {
             .and_then(|level_count| scope.find_ancestor(level_count));
         let owner = owner.ok_or_else(|| self.refuse_form())?;
         let mut definitions = owner.query.get_list("cteList").iter();
-        let definition =
-            definitions.find(|own| own.get_text("ctename") == entry.get_text("ctename"));
+        let definition = definitions
+            .find(|definition| definition.get_text("ctename") == entry.get_text("ctename"));
         let query = definition.ok_or_else(|| self.refuse_form())?.get_field("ctequery");
         if entry.is_true("self_reference") {
             let recursion =

@@ -205,8 +205,8 @@ impl<'t> Translator<'_, 't> {
         operands.extend(arguments.iter().cloned());
         let combined = Value::combine(&operands);
         if matches!(node.get_kind(), "NULLTEST" | "COALESCEEXPR") {
-            let parameters = arguments.iter().filter_map(|own| {
-                if let Expr::Parameter(index) = own.expr { Some(index) } else { None }
+            let parameters = arguments.iter().filter_map(|argument| {
+                if let Expr::Parameter(index) = argument.expr { Some(index) } else { None }
             });
             self.effects.nullable_parameters.extend(parameters);
         }
@@ -219,7 +219,7 @@ impl<'t> Translator<'_, 't> {
             && node
                 .get_number("funcresulttype")
                 .and_then(|id| Type::from_oid(id, -1))
-                .is_some_and(|own| own.is_integer());
+                .is_some_and(|item| item.is_integer());
         Ok(match (node.get_kind(), arguments.as_slice()) {
             // Its equality ignores trailing spaces, so it does not determine an argument.
             ("RELABELTYPE", [operand])
@@ -250,9 +250,10 @@ impl<'t> Translator<'_, 't> {
                     node.get_number::<usize>("fieldnum").and_then(|number| number.checked_sub(1));
                 index.and_then(|index| row.fields.get(index)).cloned().unwrap_or(value)
             }
-            ("COALESCEEXPR", _) => {
-                Value { is_nullable: arguments.iter().all(|own| own.is_nullable), ..value }
-            }
+            ("COALESCEEXPR", _) => Value {
+                is_nullable: arguments.iter().all(|argument| argument.is_nullable),
+                ..value
+            },
             _ => value,
         })
     }

@@ -48,11 +48,14 @@ impl Converter {
             _ => return Ok(None),
         };
         let name =
-            alias.as_ref().map_or(function.clone(), |own| self.convert_identifier(&own.name));
+            alias.as_ref().map_or(function.clone(), |alias| self.convert_identifier(&alias.name));
         let mut columns = Vec::new();
-        for column in alias.iter().flat_map(|own| &own.columns) {
-            let type_name =
-                column.data_type.as_ref().map(|own| self.convert_type(own)).transpose()?;
+        for column in alias.iter().flat_map(|item| &item.columns) {
+            let type_name = column
+                .data_type
+                .as_ref()
+                .map(|data_type| self.convert_type(data_type))
+                .transpose()?;
             columns.push((self.convert_identifier(&column.name), type_name));
         }
         let elements = ElementTable { function, arguments, columns, has_ordinality };

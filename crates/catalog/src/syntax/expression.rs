@@ -382,7 +382,7 @@ impl Converter {
                 return Err(self.create_refusal("this array type", "use a type such as text[]"));
             }
             ast::DataType::Custom(name, modifiers) => {
-                let is_quoted = name.0[0].as_ident().is_some_and(|own| own.quote_style.is_some());
+                let is_quoted = name.0[0].as_ident().is_some_and(|item| item.quote_style.is_some());
                 let mut name = self.convert_name(name)?;
                 // Without quotes, these keywords mean char(1) and bit(1).
                 if is_quoted && (name == ["char"] || name == ["bit"]) {

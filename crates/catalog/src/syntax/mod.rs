@@ -129,8 +129,9 @@ pub(crate) struct TypeName {
 impl TypeName {
     pub fn to_sql(&self) -> String {
         // The SQL standard's names, such as `char` and `bit varying`, are keywords.
-        let is_keyword =
-            |name: &str| name.chars().all(|own| own.is_ascii_lowercase() || own == ' ');
+        let is_keyword = |name: &str| {
+            name.chars().all(|character| character.is_ascii_lowercase() || character == ' ')
+        };
         let name = match self.name.as_slice() {
             [name] if is_keyword(name) => name.clone(),
             parts => Vec::from_iter(parts.iter().map(|part| muster_plan::quote_identifier(part)))
@@ -220,7 +221,7 @@ impl FromItem {
 
     /// Empty for a table.
     pub fn get_branches(&self) -> &[Select] {
-        self.subquery.as_ref().map_or(&[], |own| &own.branches)
+        self.subquery.as_ref().map_or(&[], |subquery| &subquery.branches)
     }
 
     pub fn get_alias(&self) -> &str {

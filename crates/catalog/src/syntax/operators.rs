@@ -78,7 +78,7 @@ impl Converter {
                 (_, operand) => NodeKind::Call(operator.to_string(), vec![operand]),
             },
             Tree::Infix(operator, operands) => {
-                let operands = operands.iter().map(|own| self.convert_subtree(own));
+                let operands = operands.iter().map(|operand| self.convert_subtree(operand));
                 let operands = operands.collect::<Result<_>>()?;
                 let name = match operator {
                     BinaryOperator::PGNotLikeMatch => "like",
@@ -106,10 +106,12 @@ fn list_items(expression: &Expr) -> Vec<Item<'_>> {
     let (mut items, mut stack) = (Vec::new(), vec![Item::Operand(expression)]);
     while let Some(item) = stack.pop() {
         match item {
-            Item::Operand(own @ Expr::BinaryOp { left, op, right }) if is_value_operator(own) => {
+            Item::Operand(operand @ Expr::BinaryOp { left, op, right })
+                if is_value_operator(operand) =>
+            {
                 stack.extend([Item::Operand(right), Item::Infix(op), Item::Operand(left)]);
             }
-            Item::Operand(own @ Expr::UnaryOp { op, expr }) if is_value_operator(own) => {
+            Item::Operand(operand @ Expr::UnaryOp { op, expr }) if is_value_operator(operand) => {
                 stack.extend([Item::Operand(expr), Item::Prefix(op)]);
             }
             item => items.push(item),
@@ -141,7 +143,7 @@ fn parse_tree<'e>(
     {
         items.next();
         let (right, right_height) = parse_tree(items, precedence, depth + 1)?;
-        height = Some(height.max(right_height) + 1).filter(|own| *own <= DEPTH_MAX)?;
+        height = Some(height.max(right_height) + 1).filter(|item| *item <= DEPTH_MAX)?;
         tree = Tree::Infix(operator, [tree, right].into());
     }
     Some((tree, height))

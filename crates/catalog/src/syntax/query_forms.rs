@@ -36,8 +36,8 @@ impl Converter {
         let mut arguments = Vec::new();
         for argument in &list.args {
             arguments.push(match argument {
-                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(own)) => {
-                    self.convert_expression(own)?
+                ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(expr)) => {
+                    self.convert_expression(expr)?
                 }
                 ast::FunctionArg::Unnamed(ast::FunctionArgExpr::QualifiedWildcard(table)) => {
                     Node { kind: NodeKind::Column(self.convert_name(table)?), line: self.line }

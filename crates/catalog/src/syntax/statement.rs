@@ -236,7 +236,7 @@ impl Converter {
             && (self.is_query || self.had_with_clause || self.depth == 0)
         {
             let subquery = self.convert_from_subquery(subquery, alias.as_ref(), *lateral)?;
-            let alias = alias.as_ref().map(|own| self.convert_identifier(&own.name));
+            let alias = alias.as_ref().map(|alias| self.convert_identifier(&alias.name));
             return Ok(FromItem::from_subquery(self.line, alias.unwrap_or_default(), subquery));
         }
         let ast::TableFactor::Table { name, alias, args: None, sample, inheritance, .. } = factor
@@ -269,11 +269,13 @@ impl Converter {
         else {
             return Err(self.create_refusal("this form of INSERT", "use VALUES or SELECT"));
         };
-        let target =
-            self.convert_table_name(name, insert.table_alias.as_ref().map(|own| &own.alias))?;
+        let target = self.convert_table_name(
+            name,
+            insert.table_alias.as_ref().map(|table_alias| &table_alias.alias),
+        )?;
         let columns = self.convert_column_names(&insert.columns)?;
         let source = self.convert_query(source)?;
-        let conflict = insert.on.as_ref().map(|own| self.convert_conflict(own)).transpose()?;
+        let conflict = insert.on.as_ref().map(|on| self.convert_conflict(on)).transpose()?;
         let is_ignored = matches!(insert.overriding, Some(ast::InsertOverriding::User));
         self.refuse_if(is_ignored, "OVERRIDING USER VALUE", "omit the identity column")?;
         Ok(Statement::Insert { target, columns, source, conflict: conflict.map(Box::new) })
@@ -285,8 +287,8 @@ impl Converter {
         };
         let mut predicate = None;
         let columns = match (conflict_target, action) {
-            (Some(ast::ConflictTarget::Columns { columns: names, predicate: own }), _) => {
-                predicate = self.convert_optional(own.as_ref())?;
+            (Some(ast::ConflictTarget::Columns { columns: names, predicate: item }), _) => {
+                predicate = self.convert_optional(item.as_ref())?;
                 names.iter().map(|name| self.convert_identifier(name)).collect()
             }
             (None, ast::OnConflictAction::DoNothing) => Vec::new(),

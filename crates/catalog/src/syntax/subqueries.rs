@@ -36,7 +36,10 @@ impl Converter {
 
     /// Replaces `item` with the WITH query that it names, if there is one.
     pub(super) fn expand_common_table(&mut self, item: FromItem) -> Result<FromItem> {
-        let Some(table) = self.common_tables.iter().find(|own| item.name == [own.name.as_str()])
+        let Some(table) = self
+            .common_tables
+            .iter()
+            .find(|common_table| item.name == [common_table.name.as_str()])
         else {
             return Ok(item);
         };
@@ -54,8 +57,8 @@ impl Converter {
     ) -> Result<FromSubquery> {
         self.count_subqueries(1)?;
         let branches = vec![self.convert_nested(|converter| converter.convert_query(query))?];
-        let columns = alias.iter().flat_map(|own| &own.columns);
-        let column_names = columns.map(|own| self.convert_identifier(&own.name)).collect();
+        let columns = alias.iter().flat_map(|item| &item.columns);
+        let column_names = columns.map(|column| self.convert_identifier(&column.name)).collect();
         Ok(FromSubquery { branches, column_names, is_lateral })
     }
 
@@ -82,7 +85,7 @@ impl Converter {
         let branches = operands
             .iter()
             .rev()
-            .map(|own| self.convert_nested(|converter| converter.convert_body(own)));
+            .map(|operand| self.convert_nested(|converter| converter.convert_body(operand)));
         let branches = branches.collect::<Result<Vec<_>>>()?;
         let line = branches[0].line;
         let subquery = FromSubquery { branches, column_names: Vec::new(), is_lateral: false };

@@ -33,14 +33,14 @@ impl NodeKind {
             Count { argument, filter } => {
                 argument.as_deref_mut().into_iter().chain(filter.as_deref_mut()).collect()
             }
-            Aggregate(own) => {
-                let order = own.order_by.iter_mut().map(|item| &mut item.node);
-                own.arguments.iter_mut().chain(&mut own.filter).chain(order).collect()
+            Aggregate(aggregate) => {
+                let order = aggregate.order_by.iter_mut().map(|item| &mut item.node);
+                aggregate.arguments.iter_mut().chain(&mut aggregate.filter).chain(order).collect()
             }
-            Window(own) => {
-                let order = own.order_by.iter_mut().map(|item| &mut item.node);
-                let arguments = own.function.get_parts_mut().0.into_iter();
-                arguments.chain(&mut own.partition_by).chain(order).collect()
+            Window(window) => {
+                let order = window.order_by.iter_mut().map(|item| &mut item.node);
+                let arguments = window.function.get_parts_mut().0.into_iter();
+                arguments.chain(&mut window.partition_by).chain(order).collect()
             }
             TypedNull(..) | Column(_) | Parameter(_) | Null | Bool(_) | Number(_) | String(_)
             | Default | Unsupported(_) => Vec::new(),
@@ -144,7 +144,7 @@ impl Node {
     /// Like [`Self::contains`], without its subqueries.
     fn has_own_node(&mut self, predicate: fn(&NodeKind) -> bool) -> bool {
         predicate(&self.kind)
-            || self.get_parts_mut().0.into_iter().any(|own| own.has_own_node(predicate))
+            || self.get_parts_mut().0.into_iter().any(|item| item.has_own_node(predicate))
     }
 }
 
@@ -169,9 +169,9 @@ impl Select {
     pub fn has_from_subquery(&self) -> bool {
         let has_item = |select: &Select| select.from.iter().any(|item| item.subquery.is_some());
         let is_found = |kind: &NodeKind| match kind {
-            NodeKind::Exists(own)
-            | NodeKind::ScalarSubquery(own)
-            | NodeKind::InSubquery(_, own) => has_item(own),
+            NodeKind::Exists(in_subquery)
+            | NodeKind::ScalarSubquery(in_subquery)
+            | NodeKind::InSubquery(_, in_subquery) => has_item(in_subquery),
             _ => false,
         };
         has_item(self) || self.clone().list_nodes_mut().iter().any(|node| node.contains(is_found))
@@ -202,7 +202,7 @@ impl Select {
 
     /// Those of the subqueries in its FROM.
     pub fn iter_branches_mut(&mut self) -> impl Iterator<Item = &mut Select> {
-        self.from.iter_mut().flat_map(|item| &mut item.subquery).flat_map(|own| &mut own.branches)
+        self.from.iter_mut().flat_map(|item| &mut item.subquery).flat_map(|item| &mut item.branches)
     }
 
     /// Like [`Self::list_nodes_mut`], with those of the subqueries in its FROM.
@@ -224,7 +224,7 @@ impl Select {
         });
         let (mut joins, mut branches) = (Vec::new(), Vec::new());
         for item in &mut self.from {
-            branches.extend(item.subquery.iter_mut().flat_map(|own| &mut own.branches));
+            branches.extend(item.subquery.iter_mut().flat_map(|item| &mut item.branches));
             if let JoinConstraint::On(condition) = &mut item.constraint {
                 joins.push(condition);
             }

@@ -13,7 +13,9 @@ impl Converter {
         function: NodeKind,
         over: &ast::WindowType,
     ) -> Result<NodeKind> {
-        let specification = self.find_specification(over).filter(|own| own.window_name.is_none());
+        let specification = self
+            .find_specification(over)
+            .filter(|specification| specification.window_name.is_none());
         let Some(specification) = specification.cloned() else {
             return Err(self.create_refusal("this named window", "write its clauses after OVER"));
         };
@@ -45,7 +47,12 @@ impl Converter {
         match over {
             ast::WindowType::WindowSpec(specification) => Some(specification),
             ast::WindowType::NamedWindow(name) => {
-                match &self.named_windows.iter().rfind(|own| fold(&own.0) == fold(name))?.1 {
+                match &self
+                    .named_windows
+                    .iter()
+                    .rfind(|named_window| fold(&named_window.0) == fold(name))?
+                    .1
+                {
                     ast::NamedWindowExpr::WindowSpec(specification) => Some(specification),
                     ast::NamedWindowExpr::NamedWindow(_) => None,
                 }

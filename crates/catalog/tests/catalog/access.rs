@@ -207,7 +207,10 @@ fn expect_refusal(
         if compilation.catalog.is_some() {
             return assert!(attempt_index > 0, "{case} is accepted");
         }
-        let problem = compilation.diagnostics.iter().find(|own| own.message.contains("no claim"));
+        let problem = compilation
+            .diagnostics
+            .iter()
+            .find(|diagnostic| diagnostic.message.contains("no claim"));
         let problem = problem.unwrap_or_else(|| panic!("{case}\n{}", compilation.diagnostics[0]));
         let names = [format!("of public.{expected_name}"), format!("to {expected_name}:")];
         let is_named = names.iter().any(|name| problem.message.contains(name));

@@ -326,7 +326,10 @@ async fn unproved_restrictions_are_refused_and_suspended_if_deployed() {
             compile_with_answers(&client, &schema, || compile_case(&schema, "", sql)).await;
         let is_named = |fix: &str| fix.contains(&format!("\"{}\"", format_exemption(name)));
         let diagnostics = &compilation.diagnostics;
-        assert!(diagnostics.iter().any(|own| is_named(&own.fix)), "{sql}\n{diagnostics:?}");
+        assert!(
+            diagnostics.iter().any(|diagnostic| is_named(&diagnostic.fix)),
+            "{sql}\n{diagnostics:?}"
+        );
         // A catalog has no annotations, so this is the one that the earlier release stored.
         let catalog = expect_catalog(compile_case(&schema, "-- access: public", sql), sql);
         assert!(!find_suspensions(&schema, &catalog).is_empty(), "{sql} is still served");
@@ -350,7 +353,10 @@ async fn refusal_of_a_polymorphic_reference_names_a_rewrite_that_compiles() {
     ] {
         let diagnostics = compile_case(&schema, "", sql).diagnostics;
         let expected = format!("equate {type_name} with a constant");
-        assert!(diagnostics.iter().any(|own| own.fix.contains(&expected)), "{diagnostics:?}");
+        assert!(
+            diagnostics.iter().any(|diagnostic| diagnostic.fix.contains(&expected)),
+            "{diagnostics:?}"
+        );
         expect_catalog(compile_case(&schema, "", &format!("{sql} AND {condition}")), sql);
     }
 }

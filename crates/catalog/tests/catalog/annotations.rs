@@ -107,7 +107,7 @@ fn after_restore_changes_the_id_of_the_catalog_and_not_of_the_mutation() {
         expect_catalog(compile(&schema, "", &format!("-- name: a\n{line}{DELETE}")), line)
     });
     assert_eq!(
-        [&plain, &annotated].map(|own| own.mutations[0].applies_after_restore),
+        [&plain, &annotated].map(|item| item.mutations[0].applies_after_restore),
         [false, true]
     );
     assert_eq!(plain.mutations[0].id, annotated.mutations[0].id);

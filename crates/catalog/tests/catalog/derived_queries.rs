@@ -53,7 +53,7 @@ static OFFSETS: OnceLock<Vec<(i64, i32)>> = OnceLock::new();
 
 fn get_utc_offset(unix_s: i64) -> i32 {
     let offsets = OFFSETS.get().unwrap();
-    offsets[offsets.partition_point(|own| own.0 <= unix_s) - 1].1
+    offsets[offsets.partition_point(|offset| offset.0 <= unix_s) - 1].1
 }
 
 #[tokio::test]

@@ -50,7 +50,7 @@ async fn function_or_cast_is_evaluated_only_on_rows_that_the_other_conditions_ac
         let guarded_sql = order_guards(&plan.statements[0].sql, &plan.parameters);
         for (id, expected_row_count) in [(1, 1), (2, 0)] {
             let [first, second] =
-                [0, 1].map(|own| if plan.parameters[own].is_claim { 1 } else { id });
+                [0, 1].map(|item| if plan.parameters[item].is_claim { 1 } else { id });
             let result = client.execute(&guarded_sql, &[&first, &second]).await;
             assert_eq!(result.expect(&guarded_sql), expected_row_count, "{guarded_sql}");
         }
@@ -144,7 +144,7 @@ async fn mutation_is_refused_if_its_rejection_could_reveal_another_tenants_value
         let message = diagnostics.first().map(ToString::to_string);
         assert_eq!(message.is_some(), expected.is_some(), "{sql}: {message:?}");
         assert!(
-            message.as_ref().zip(expected).is_none_or(|(own, part)| own.contains(part)),
+            message.as_ref().zip(expected).is_none_or(|(item, part)| item.contains(part)),
             "{message:?}"
         );
     }

@@ -70,7 +70,7 @@ fn create_definition(template: &str) -> String {
 #[test]
 fn restricted_forms_are_accepted() {
     let schema = get_wicklow_schema();
-    for sql in ACCEPTED.iter().map(|own| create_definition(own)) {
+    for sql in ACCEPTED.iter().map(|item| create_definition(item)) {
         expect_catalog(compile(&schema, "", &sql), &sql);
     }
 }
@@ -94,7 +94,7 @@ fn unrestricted_or_ambiguous_forms_are_refused() {
 fn rejection_code_changes_the_catalog_but_not_the_id_of_its_mutation() {
     let schema = get_wicklow_schema();
     let [plain, named] = ["DELETE", "-- else reject: missing\nDELETE"]
-        .map(|own| expect_catalog(compile(&schema, "", &create_definition(own)), own));
+        .map(|item| expect_catalog(compile(&schema, "", &create_definition(item)), item));
     assert_eq!(plain.mutations[0].id, named.mutations[0].id);
     assert_ne!(plain.id, named.id);
 }

@@ -120,8 +120,9 @@ async fn predictions_equal_postgresql() {
 fn parameters_are_shared_by_statements_and_typed_without_modifiers() {
     let catalog = compile_wicklow();
     let parameters = catalog.find_mutation("log_part").unwrap().parameters.iter();
-    let actual: Vec<_> =
-        parameters.map(|own| (&*own.name, &own.value_type, own.is_claim)).collect();
+    let actual: Vec<_> = parameters
+        .map(|parameter| (&*parameter.name, &parameter.value_type, parameter.is_claim))
+        .collect();
     let expected = [
         ("usage_id", &Type::Uuid, false),
         ("technician_id", &Type::Int8, true),
@@ -159,7 +160,10 @@ async fn parameter_is_refused_if_its_first_type_would_change_it_for_a_later_stat
     ] {
         let diagnostics =
             compile_public(&schema, &create_sql(first, &format!("{later} = :x"))).diagnostics;
-        assert!(diagnostics.iter().any(|own| own.message.contains("from another use")), "{first}");
+        assert!(
+            diagnostics.iter().any(|diagnostic| diagnostic.message.contains("from another use")),
+            "{first}"
+        );
         let sql = create_sql(first, &format!("{later} = CAST(:x AS {rewrite}"));
         expect_catalog(compile_public(&schema, &sql), &sql);
     }

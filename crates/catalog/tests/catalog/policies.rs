@@ -95,7 +95,9 @@ async fn queries_with_policies_equal_postgresql_and_other_policies_are_refused()
             client.batch_execute("RESET ROLE").await.unwrap();
             let read_row = |row: &tokio_postgres::Row| {
                 let values = (0..row.len()).map(|index| row.get::<_, Option<i32>>(index));
-                values.map(|own| own.map_or(Value::Null, |own| Value::Int(own.into()))).collect()
+                values
+                    .map(|value| value.map_or(Value::Null, |item| Value::Int(item.into())))
+                    .collect()
             };
             let expected: Vec<Vec<Value>> = rows.iter().map(read_row).collect();
             let claims = claims.as_object().unwrap();

@@ -111,7 +111,9 @@ async fn compare_with_postgresql(
     let (parameters, sql) = bind_arguments(&plan.parameters, ARGUMENTS, sql);
     let (names, types): (Vec<_>, Vec<_>) = plan.get_output_columns().into_iter().unzip();
     let statement = client.prepare(&sql).await?;
-    assert!(statement.columns().iter().map(|own| own.name()).eq(names.iter().map(|own| &**own)));
+    assert!(
+        statement.columns().iter().map(|item| item.name()).eq(names.iter().map(|name| &**name))
+    );
     let mut expected = fetch_rows(client, &sql, &types).await?;
     let run = QueryRun::new(plan, tables, &parameters);
     for (value, field) in run.entries.iter().flat_map(|entry| entry.iter().zip(&plan.fields)) {

@@ -231,7 +231,12 @@ fn query_without_a_usable_index_gets_a_warning() {
         let compilation = compile_public(&schema, sql);
         assert!(compilation.catalog.is_some(), "{sql}");
         assert_eq!(compilation.diagnostics.len(), warning_count, "{sql}");
-        assert!(compilation.diagnostics.iter().all(|own| own.severity == Severity::Warning));
+        assert!(
+            compilation
+                .diagnostics
+                .iter()
+                .all(|diagnostic| diagnostic.severity == Severity::Warning)
+        );
     }
 }
 
@@ -241,6 +246,6 @@ fn every_refused_definition_is_reported() {
                    -- name: A\n-- access: public\nSELECT id FROM regions;\n-- name: 1st\n\
                    -- name: empty\n-- name: over_count\nSELECT * FROM a;";
     let compilation = compile(&get_wicklow_schema(), queries, "-- name: read\nSELECT 1");
-    let lines: Vec<_> = compilation.diagnostics.iter().map(|own| own.line).collect();
+    let lines: Vec<_> = compilation.diagnostics.iter().map(|diagnostic| diagnostic.line).collect();
     assert_eq!(lines, [1, 5, 8, 9, 10, 2]);
 }

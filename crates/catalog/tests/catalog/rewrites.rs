@@ -50,7 +50,7 @@ async fn each_fix_leads_to_equivalent_sql_that_compiles() {
         let compilation = compile_with_probes(&client, &schema, refused).await;
         let fix = &fix["-- ".len()..];
         let is_refused = compilation.catalog.is_none()
-            && compilation.diagnostics.iter().any(|own| own.fix.contains(fix));
+            && compilation.diagnostics.iter().any(|diagnostic| diagnostic.fix.contains(fix));
         if !is_refused
             && !find_reexecution_cause(&compilation).is_some_and(|cause| cause.contains(fix))
         {

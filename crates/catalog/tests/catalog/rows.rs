@@ -52,7 +52,7 @@ pub fn bind_arguments(
 ) -> (Vec<Value>, String) {
     let (mut values, mut sql) = (Vec::new(), sql.to_owned());
     for Parameter { name, value_type, .. } in parameters {
-        let text = arguments.iter().find(|(own, _)| *own == &**name).expect(name).1;
+        let text = arguments.iter().find(|(candidate, _)| *candidate == &**name).expect(name).1;
         values.push(Value::parse(value_type, text).unwrap());
         let constant = format!("CAST({} AS {})", quote_literal(text), value_type.to_sql());
         sql = sql.replace(&format!(":{name}"), &constant);

@@ -110,13 +110,16 @@ impl Generator {
     /// Equal values of the family's key share a parameter.
     fn get_parameter(&self, table: &Table, column: &str) -> &'static str {
         let key = if table.name == self.child.name { self.references } else { self.parent.key };
-        key.iter().position(|own| *own == column).map_or(":c", |index| [":a", ":b"][index])
+        key.iter()
+            .position(|candidate| *candidate == column)
+            .map_or(":c", |index| [":a", ":b"][index])
     }
 
     fn create_condition(&mut self, table: &Table, other: Option<&Table>) -> String {
         let lookups = table.columns.iter();
-        let lookups =
-            lookups.map(|own| format!("{}.{own} = {}", table.name, self.get_parameter(table, own)));
+        let lookups = lookups.map(|lookup| {
+            format!("{}.{lookup} = {}", table.name, self.get_parameter(table, lookup))
+        });
         let mut conditions = self.keep_some(lookups.collect());
         conditions.extend(self.create_restriction(table));
         conditions.extend(other.map(|other| self.create_link(other)));
@@ -127,7 +130,7 @@ impl Generator {
     fn create_link(&mut self, other: &Table) -> String {
         let (child, parent) = (self.child.name, self.parent.name);
         let pairs = self.references.iter().zip(self.parent.key);
-        let pairs = pairs.map(|(own, key)| format!("{child}.{own} = {parent}.{key}"));
+        let pairs = pairs.map(|(item, key)| format!("{child}.{item} = {parent}.{key}"));
         let mut conditions = self.keep_some(pairs.collect());
         conditions.extend(self.create_restriction(other));
         conditions.push("true".into());
@@ -197,12 +200,14 @@ impl Generator {
         let (name, other_name) = (table.name, other.name);
         let (condition, joined) =
             (self.create_condition(table, None), self.create_condition(table, Some(other)));
-        let columns = table.columns.iter().filter(|own| !table.key.contains(own));
-        let assignments =
-            Vec::from_iter(columns.map(|own| format!("{own} = {}", self.create_value(table, own))));
+        let columns = table.columns.iter().filter(|column| !table.key.contains(column));
+        let assignments = Vec::from_iter(
+            columns.map(|column| format!("{column} = {}", self.create_value(table, column))),
+        );
         let assignments =
             [self.keep_some(assignments), vec!["body = 9".into()]].concat().join(", ");
-        let values = Vec::from_iter(table.columns.iter().map(|own| self.create_value(table, own)));
+        let values =
+            Vec::from_iter(table.columns.iter().map(|column| self.create_value(table, column)));
         let source = format!("FROM {other_name} WHERE {}", self.create_condition(other, None));
         let source = self.choose(&["", "WHERE :auth_role = 'admin'", &source]);
         let restriction =
@@ -234,7 +239,7 @@ fn bind_arguments(sql: &str) -> impl Iterator<Item = String> {
         .fold(vec![sql], |texts, name| {
             let values = |sql: &String| if sql.contains(name) { 1..=3 } else { 1..=1 };
             let bind =
-                |sql: String| values(&sql).map(move |own| sql.replace(name, &own.to_string()));
+                |sql: String| values(&sql).map(move |item| sql.replace(name, &item.to_string()));
             texts.into_iter().flat_map(bind).collect()
         })
         .into_iter()
@@ -243,7 +248,7 @@ fn bind_arguments(sql: &str) -> impl Iterator<Item = String> {
 async fn read_rows(client: &Client, sql: &str) -> Vec<String> {
     let sql = format!("SELECT result::text FROM ({sql}) AS result ORDER BY 1");
     let rows = client.simple_query(&sql).await.unwrap().into_iter();
-    rows.filter_map(|own| match own {
+    rows.filter_map(|item| match item {
         SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
         _ => None,
     })
@@ -251,7 +256,8 @@ async fn read_rows(client: &Client, sql: &str) -> Vec<String> {
 }
 
 async fn check_query(client: &Client, sql: &str) {
-    let sql = Vec::from_iter(bind_arguments(sql).map(|own| format!("({own})"))).join(" UNION ALL ");
+    let sql =
+        Vec::from_iter(bind_arguments(sql).map(|item| format!("({item})"))).join(" UNION ALL ");
     let expected = read_rows(client, &sql).await;
     client.batch_execute("BEGIN; CALL change_other_tenant()").await.unwrap();
     assert_eq!(read_rows(client, &sql).await, expected, "tenant 2 affects {sql}");
@@ -283,7 +289,7 @@ async fn accepted_definitions_reach_no_row_of_another_tenant() {
     let schema = declare_access(&load_schema(&client).await.unwrap(), LINKS);
     let other_rows_sql = "SELECT content FROM tenant_rows WHERE tenant = 2";
     let other_rows = read_rows(&client, other_rows_sql).await;
-    let seed = std::env::var("MUSTER_TEST_SEED").map_or(0, |own| own.parse().unwrap());
+    let seed = std::env::var("MUSTER_TEST_SEED").map_or(0, |item| item.parse().unwrap());
     let mut random = StdRng::seed_from_u64(seed);
     let (mut query_count, mut write_count) = (0, 0);
     for _ in 0..DEFINITION_COUNT {
@@ -324,7 +330,7 @@ async fn accepted_definitions_reach_no_row_of_another_tenant() {
 async fn reexecuted_queries_read_no_row_of_another_tenant() {
     let client = create_database(include_str!("tenants.sql")).await;
     let schema = declare_access(&load_schema(&client).await.unwrap(), LINKS);
-    let seed = std::env::var("MUSTER_TEST_SEED").map_or(0, |own| own.parse().unwrap());
+    let seed = std::env::var("MUSTER_TEST_SEED").map_or(0, |item| item.parse().unwrap());
     let (mut random, mut query_count) = (StdRng::seed_from_u64(seed), 0);
     for _ in 0..DEFINITION_COUNT / 4 {
         let (child, parent, references) = FAMILIES.choose(&mut random).unwrap();

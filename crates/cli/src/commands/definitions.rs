@@ -32,7 +32,9 @@ fn write_catalogs(output: &mut dyn Write, catalogs: &[CatalogReport]) -> io::Res
         };
         writeln!(output, "Catalog {} ({state}), deployed {}", catalog.id, catalog.deployed_at)?;
         writeln!(output, "  DEFINITION\tKIND\tID\tSUBSCRIPTIONS\tLAST USED")?;
-        for definition in catalog.definitions.iter().filter(|own| is_newest || !own.is_shared) {
+        for definition in
+            catalog.definitions.iter().filter(|definition| is_newest || !definition.is_shared)
+        {
             let kind = if definition.is_query { "query" } else { "mutation" };
             let last_used = match definition.unused_for_s {
                 None => "never".to_owned(),

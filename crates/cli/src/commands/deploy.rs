@@ -56,10 +56,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (deployments, result) =
         split_results(results, "nothing is deployed, because of these shards");
     result?;
-    let mut deployments = Vec::from_iter(deployments.into_iter().map(|(_, own)| own));
-    let descriptions =
-        Vec::from_iter(deployments.iter().map(|own| describe_catalog(&own.application.catalog)));
-    if let Some(index) = descriptions.iter().position(|own| *own != descriptions[0]) {
+    let mut deployments = Vec::from_iter(deployments.into_iter().map(|(_, item)| item));
+    let descriptions = Vec::from_iter(
+        deployments.iter().map(|deployment| describe_catalog(&deployment.application.catalog)),
+    );
+    if let Some(index) = descriptions.iter().position(|description| *description != descriptions[0])
+    {
         bail!(
             "nothing is deployed, because the schemas of shards 0 and {index} give different catalogs"
         );
@@ -69,7 +71,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(std::io::stdout().write_all(sql.as_bytes())?);
     }
     let results =
-        join_all(deployments.iter_mut().map(|own| apply_deployment(&arguments, own))).await;
+        join_all(deployments.iter_mut().map(|deployment| apply_deployment(&arguments, deployment)))
+            .await;
     split_results(results, PARTIAL_CHANGE).1?;
     println!("deployed {}", descriptions[0]);
     Ok(())

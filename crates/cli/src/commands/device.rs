@@ -98,7 +98,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                     is_copy_waiting = true;
                     driver.handle_request(request).await
                 }
-                Err(error) => refusal = copy.take().map(|own| format_error(&own.id, &error)),
+                Err(error) => refusal = copy.take().map(|item| format_error(&item.id, &error)),
             },
             line = lines.next_segment(), if accepts_request => match line? {
                 None => has_input = false,
@@ -126,7 +126,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 /// The error does not repeat `text`, as that of a clap parser would.
 fn parse_key(text: String) -> anyhow::Result<EncryptionKey> {
-    let bytes = hex::decode(text).ok().filter(|own| own.len() == 32);
+    let bytes = hex::decode(text).ok().filter(|candidate| candidate.len() == 32);
     Ok(EncryptionKey::from_bytes(
         &bytes.context("an encryption key must be 64 hexadecimal digits")?,
     )?)

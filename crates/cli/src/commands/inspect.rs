@@ -49,7 +49,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(arguments.output.print_report(&report, write_report)?);
     };
     let catalogs = load_catalogs(&client).await?;
-    if let Some(composed) = catalogs.last().and_then(|own| own.find_composed_query(query)) {
+    if let Some(composed) = catalogs.last().and_then(|catalog| catalog.find_composed_query(query)) {
         let name = composed.find_parent_name().unwrap_or(query);
         anyhow::bail!("devices compose {query}; inspect one of its parts, such as {name}#0");
     }

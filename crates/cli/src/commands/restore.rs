@@ -51,10 +51,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
              replayed inserts into it will be reported as superseded"
         );
     }
-    for own in declaration.undone_retirements {
+    for retirement in declaration.undone_retirements {
         println!(
             "not retired again, because the backup has deployed it since: {} {}",
-            own.name, own.retired_definition
+            retirement.name, retirement.retired_definition
         );
     }
     Ok(())

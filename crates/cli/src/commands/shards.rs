@@ -68,10 +68,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let last_line = Mutex::new(None::<(String, Instant)>);
     let report_progress = |step: &str, details: &str| {
         let mut last_line = last_line.lock().unwrap();
-        if last_line
-            .as_ref()
-            .is_none_or(|(own, time)| own != step || time.elapsed() >= PROGRESS_INTERVAL)
-        {
+        if last_line.as_ref().is_none_or(|(candidate, time)| {
+            candidate != step || time.elapsed() >= PROGRESS_INTERVAL
+        }) {
             *last_line = Some((step.to_owned(), Instant::now()));
             let _ = writeln!(std::io::stderr(), "{step} {details}");
         }

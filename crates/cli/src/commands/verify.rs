@@ -33,7 +33,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         // A node has no view of a derived query, but of its parent.
         let parts = catalogs.iter().flat_map(|catalog| {
             catalog.iter_parts(name).map(|plan| {
-                catalog.queries.iter().find(|own| Some(own.id) == plan.parent).unwrap_or(plan)
+                catalog.queries.iter().find(|query| Some(query.id) == plan.parent).unwrap_or(plan)
             })
         });
         names.extend(parts.map(|plan| plan.name.to_string()).chain([name.clone()]));

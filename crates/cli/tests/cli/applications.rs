@@ -18,7 +18,7 @@ fn run_application(name: &str, files: [&str; 2], expected_refusals: &[&str]) {
     application.deploy(files, expected_refusals);
     let mut history = History::start(application);
     history.run_steps(read_setting("MUSTER_STEP_COUNT", 30) as usize);
-    let queries = history.application.queries.iter().map(|own| &own.name);
+    let queries = history.application.queries.iter().map(|query| &query.name);
     let others = Vec::from_iter(queries.filter(|&name| !history.predicting_queries.contains(name)));
     println!("no pending write has changed {others:?}");
     assert!(

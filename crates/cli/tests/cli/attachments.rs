@@ -143,9 +143,9 @@ impl DeviceProcess {
     /// The `transferred_size` of each event in which `file` has `state`.
     fn list_progress(&self, file: &TestFile, state: &str) -> Vec<u64> {
         let statuses = self.events.iter().map(|event| &event["attachment"]);
-        let own = statuses
+        let statuses = statuses
             .filter(|status| status["hash"] == json!(file.hash) && status["state"] == state);
-        own.map(|status| status["transferred_size"].as_u64().unwrap()).collect()
+        statuses.map(|status| status["transferred_size"].as_u64().unwrap()).collect()
     }
 }
 

@@ -34,7 +34,8 @@ fn device_keeps_its_connection_and_its_write_through_a_failover() {
     deployment.wait_until_settled(&mut device);
     assert_eq!(deployment.run_sql("SELECT status FROM jobs WHERE id = make_id(2)"), "in_progress");
     let messages = deployment.nodes[0].proxy.take_traffic().from_node;
-    let welcomes =
-        messages.iter().filter(|own| matches!(own, muster_protocol::ServerMessage::Welcome { .. }));
+    let welcomes = messages
+        .iter()
+        .filter(|message| matches!(message, muster_protocol::ServerMessage::Welcome { .. }));
     assert_eq!(welcomes.count(), 1);
 }

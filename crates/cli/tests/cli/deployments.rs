@@ -148,7 +148,8 @@ fn released_catalog_is_served_except_for_definitions_that_fail_the_access_check(
     assert_contains(&device.wait_for_query_error(queries[2]), "is retired");
     assert_eq!(device.get_result(queries[2])["rows"], json!([]));
     let rejections = device.get_rejections().into_iter();
-    let rejections: Json = rejections.map(|own| json!([own["mutation"], own["code"]])).collect();
+    let rejections: Json =
+        rejections.map(|rejection| json!([rejection["mutation"], rejection["code"]])).collect();
     assert_eq!(rejections, json!([["copy_title", "definition_retired"]]));
     assert_eq!(cluster.run_sql("SELECT title FROM jobs WHERE id = make_id(2)"), "Job 2!!");
     assert_eq!(cluster.run_sql("SELECT body FROM notes WHERE id = make_id(50)"), "Queued");

@@ -90,7 +90,7 @@ pub fn reconnect(cluster: &Cluster, device: &mut DeviceProcess) {
 }
 
 fn list_rejections(device: &mut DeviceProcess) -> Vec<String> {
-    let format = |own: &Json| format!("{} {}", own["args"]["id"], own["code"].as_str().unwrap());
+    let format = |json: &Json| format!("{} {}", json["args"]["id"], json["code"].as_str().unwrap());
     device.get_rejections().iter().map(format).collect()
 }
 
@@ -228,7 +228,7 @@ fn write_to_a_copy_is_not_replayed_into_the_original_and_can_be_discarded() {
     assert_eq!(production.run_sql("SELECT count(*) FROM notes"), "0");
     assert_eq!(device.get_numbers(NOTES).len(), 2);
     let replay_flags =
-        Vec::from_iter(device.get_pending_writes().iter().map(|own| own["is_replay"].clone()));
+        Vec::from_iter(device.get_pending_writes().iter().map(|write| write["is_replay"].clone()));
     assert_eq!(replay_flags, [true, false]);
 
     device.request(json!({"op": "discard_write", "mutation_id": test_write_id}));
@@ -372,9 +372,9 @@ fn check_history(seed: u64) -> usize {
     let rejections = devices.each_mut().map(DeviceProcess::get_rejections);
     let (mut values, mut totals) = (BTreeMap::new(), [0; 4]);
     for (time, write) in writes.iter().enumerate().filter(|(_, write)| !write.is_lost) {
-        let rejection = write
-            .origin
-            .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
+        let rejection = write.origin.and_then(|(index, id)| {
+            rejections[index].iter().find(|item| item["mutation_id"] == id)
+        });
         if let Some(rejection) = rejection {
             let get_writer = |write: &Write| write.origin.map(|(index, _)| index);
             let has_other_writer = writes[find_first_contesting_index(time, &lost_ranges)..]

@@ -109,7 +109,13 @@ fn an_expired_token_pauses_the_connection_until_it_is_refreshed() {
     // Longer than the device waits for a silent node.
     for _ in 0..4 {
         proxy.wait_for_node_message(|_| true);
-        assert!(proxy.take_traffic().from_node.iter().all(|own| *own == ServerMessage::Paused));
+        assert!(
+            proxy
+                .take_traffic()
+                .from_node
+                .iter()
+                .all(|candidate| *candidate == ServerMessage::Paused)
+        );
     }
     assert_eq!((cluster.get_stock(3), device.get_numbers(OPEN_JOBS)), (1000, vec![1, 2, 3]));
 

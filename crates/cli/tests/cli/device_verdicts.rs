@@ -5,7 +5,8 @@ use crate::harness::*;
 const BLOCK_NOTES_SQL: &str = "ALTER TABLE notes ADD site text NOT NULL";
 
 fn list_rejections(device: &mut DeviceProcess) -> Vec<String> {
-    let format = |own: &Json| format!("{} {}", own["mutation_id"], own["code"].as_str().unwrap());
+    let format =
+        |json: &Json| format!("{} {}", json["mutation_id"], json["code"].as_str().unwrap());
     device.get_rejections().iter().map(format).collect()
 }
 
@@ -26,7 +27,7 @@ fn waiting_write_is_visible_blocks_only_its_device_and_continues_after_the_repai
     device.wait_until("the first write is confirmed", |_, status| status["watermark"] == 1);
     let pending = device.get_pending_writes();
     assert_eq!(
-        Vec::from_iter(pending.iter().map(|own| &own["mutation"])),
+        Vec::from_iter(pending.iter().map(|item| &item["mutation"])),
         ["create_note", "log_part"]
     );
     assert_eq!(pending[0]["args"]["body"], "Waits");
@@ -105,7 +106,7 @@ fn discard_is_decided_by_the_server_and_may_come_too_late() {
     }
     device.restart(false);
     let flags = Vec::from_iter(
-        device.get_pending_writes().iter().map(|own| own["is_discard_requested"].clone()),
+        device.get_pending_writes().iter().map(|write| write["is_discard_requested"].clone()),
     );
     assert_eq!(
         (flags, device.get_numbers(NOTES).len()),
@@ -225,7 +226,8 @@ fn queued_writes_survive_reordered_and_added_groups_and_a_promotion() {
         cluster.wait_until_settled(&mut device);
         assert_eq!(cluster.get_stock(3), expected_stock, "{groups:?} {role}");
     }
-    let codes = Vec::from_iter(device.get_rejections().iter().map(|own| own["code"].clone()));
+    let codes =
+        Vec::from_iter(device.get_rejections().iter().map(|rejection| rejection["code"].clone()));
     assert_eq!(codes, ["claims_changed"; 40]);
 }
 

@@ -243,8 +243,8 @@ fn a_numeric_claim_keeps_every_digit() {
     options.token = Some(token.trim().to_owned());
     let mut device = DeviceProcess::start(options);
     device.subscribe("claimed", json!({"id": 1}));
-    device.wait_until("the result is current", |own, _| {
-        own.get_result("claimed")["status"] == "current"
+    device.wait_until("the result is current", |device, _| {
+        device.get_result("claimed")["status"] == "current"
     });
     assert_eq!(device.get_result("claimed")["rows"], json!([{"id": 1, "value": "mine"}]));
 }

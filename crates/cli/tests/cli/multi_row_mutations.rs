@@ -152,7 +152,8 @@ fn invalid_elements_are_refused_or_rejected_and_never_wait() {
     let ids = Vec::from_iter(100..1600);
     device.mutate("insert_arrays", json!({"amounts": vec![1; ids.len()], "ids": ids, "board": 1}));
     device.wait_for_verdicts();
-    let codes = Json::from_iter(device.get_rejections().iter().map(|own| own["code"].clone()));
+    let codes =
+        Json::from_iter(device.get_rejections().iter().map(|rejection| rejection["code"].clone()));
     assert_eq!(codes, json!(["22P02", "23502", "23514", "23505", "23502", "no_row"]));
     assert_eq!(cluster.run_sql("SELECT count(*) FROM cards"), "1500");
 }
@@ -244,7 +245,8 @@ fn guard_by_itself_and_elements_run_under_changed_claims_and_types() {
     device.wait_for_verdicts();
     device.mutate("set_by_elements", json!({"ids": [5, 9]}));
     device.wait_for_verdicts();
-    let codes = Json::from_iter(device.get_rejections().iter().map(|own| own["code"].clone()));
+    let codes =
+        Json::from_iter(device.get_rejections().iter().map(|rejection| rejection["code"].clone()));
     assert_eq!(codes, json!(["claims_changed", "claims_changed", "no_row"]));
     let sql = "SELECT string_agg(concat(id, is_done), ' ' ORDER BY id) FROM cards";
     assert_eq!(cluster.run_sql(sql), "1f 2t 5f 6f");

@@ -117,8 +117,10 @@ fn run_history(
     let (mut accepted_sql, mut has_rejection, mut has_rejected_call) =
         (String::new(), false, false);
     for (id, definition, sql) in writes {
-        let code =
-            rejections.iter().find(|own| own["mutation_id"] == json!(id)).map(|own| &own["code"]);
+        let code = rejections
+            .iter()
+            .find(|rejection| rejection["mutation_id"] == json!(id))
+            .map(|rejection| &rejection["code"]);
         let is_call = sql.starts_with("select") || sql.starts_with("call");
         let is_expected = match code.and_then(Json::as_str) {
             Some("dependency_rejected") => has_rejection && is_call || has_rejected_call,

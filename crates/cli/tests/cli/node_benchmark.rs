@@ -105,8 +105,8 @@ fn settle_device(address: std::net::SocketAddr, hello: &Hello) {
     connection.send_message(ClientMessage::Hello(hello.clone()));
     let select_summary_ids = |message: &ServerMessage| match message {
         ServerMessage::RequestSummary(ids) => Some(Some(ids.clone())),
-        ServerMessage::Checkpoint(own) => {
-            (own.updates.len() + own.unchanged.len() == QUERIES.len()).then_some(None)
+        ServerMessage::Checkpoint(checkpoint) => {
+            (checkpoint.updates.len() + checkpoint.unchanged.len() == QUERIES.len()).then_some(None)
         }
         _ => None,
     };
@@ -134,8 +134,10 @@ fn measure_core_scaling() {
         for views in ["cold", "warm"] {
             let (started_at, start_cpu_s) = (Instant::now(), node.process.get_cpu_seconds());
             std::thread::scope(|scope| {
-                for own in hellos.chunks(hellos.len() / (50 * core_count)) {
-                    scope.spawn(move || own.iter().for_each(|hello| settle_device(address, hello)));
+                for chunk in hellos.chunks(hellos.len() / (50 * core_count)) {
+                    scope.spawn(move || {
+                        chunk.iter().for_each(|hello| settle_device(address, hello))
+                    });
                 }
             });
             let rate = FLEET_SIZE as f64 / started_at.elapsed().as_secs_f64();

@@ -3,9 +3,9 @@
 //! The tests need no clock: each obstacle stays until the unrelated devices have been served. The
 //! benchmark runs the same cases at full size and measures those devices' delays.
 
-mod bystanders;
 mod cases;
 mod fixture;
+mod unrelated_devices;
 
 use cases::*;
 use fixture::Fixture;
@@ -58,7 +58,7 @@ fn measure_interference() {
     ];
     let selection = std::env::var("CASES").ok();
     for (name, run_case) in cases {
-        if selection.as_ref().is_none_or(|names| names.split(',').any(|own| own == name)) {
+        if selection.as_ref().is_none_or(|names| names.split(',').any(|part| part == name)) {
             let result = std::panic::catch_unwind(|| {
                 let fixture = Fixture::start_benchmark();
                 run_case(&fixture);

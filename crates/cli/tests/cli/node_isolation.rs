@@ -161,10 +161,10 @@ fn naming_the_digest_or_a_chunk_of_another_large_set_reveals_none_of_it() {
         panic!("expected Manifest")
     };
     let mut other = open(json!({"sub": "other", "region_id": 2}), Some(foreign));
-    let SetMessage::Manifest { digest: own, .. } = receive(&mut other) else {
+    let SetMessage::Manifest { digest, .. } = receive(&mut other) else {
         panic!("expected Manifest")
     };
-    for base in [foreign, own] {
+    for base in [foreign, digest] {
         let requests = vec![ChunkRequest { index: 0, sketch: None }];
         other.0.send_message(ClientMessage::Set(SetRequest::Chunks { id: 0, base, requests }));
     }

@@ -189,8 +189,8 @@ fn views_beyond_the_memory_budget_are_refused_and_existing_ones_stay_live() {
         )]));
         connection.receive(|message| match message {
             ServerMessage::SubscriptionError { error, .. } => Some(Some(error.clone())),
-            ServerMessage::Checkpoint(own) => {
-                own.updates.iter().any(|u| u.id == id).then_some(None)
+            ServerMessage::Checkpoint(checkpoint) => {
+                checkpoint.updates.iter().any(|u| u.id == id).then_some(None)
             }
             _ => None,
         })

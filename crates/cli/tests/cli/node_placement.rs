@@ -52,7 +52,7 @@ fn placement_is_balanced_by_depot_and_survives_fleet_wide_reconnects() {
     wait_until("each node, with the whole fleet on it, gives the same routes", || {
         let by_node = [0, 1, 2].map(|node| connect_fleet(&cluster, |_| node).1);
         routes = by_node[0].clone();
-        by_node.iter().all(|own| *own == routes)
+        by_node.iter().all(|candidate| *candidate == routes)
     });
     let (mut loads, mut depot_copies) = (BTreeMap::<&str, u64>::new(), BTreeSet::new());
     for (number, urls) in (0..).zip(&routes) {

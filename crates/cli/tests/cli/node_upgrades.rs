@@ -86,9 +86,10 @@ fn old_application_keeps_working_after_a_deployment_until_it_is_retired() {
     wait_until("both definitions of the old catalog are reported in use", || {
         let catalogs = cluster.read_report(&["definitions"]);
         let definitions = catalogs[0]["definitions"].as_array().unwrap().iter();
-        let used =
-            definitions.filter(|own| own["is_shared"] == false && own["unused_for_s"].is_i64());
-        used.map(|own| json!([own["name"], own["subscription_count"]])).collect::<Json>()
+        let used = definitions.filter(|definition| {
+            definition["is_shared"] == false && definition["unused_for_s"].is_i64()
+        });
+        used.map(|used| json!([used["name"], used["subscription_count"]])).collect::<Json>()
             == json!([[NOTES, 1], ["create_note", 0]])
     });
     let catalogs = cluster.read_report(&["definitions"]);

@@ -188,7 +188,8 @@ fn observe_device(cluster: &Cluster, number: u64) -> Observation {
     }
     device.wait_for_verdicts();
     let rejections = device.get_rejections().into_iter();
-    observation.rejections = rejections.map(|own| json!([own["code"], own["reason"]])).collect();
+    observation.rejections =
+        rejections.map(|rejection| json!([rejection["code"], rejection["reason"]])).collect();
     assert_eq!(observation.rejections.len(), 3);
     device.kill();
 
@@ -318,7 +319,7 @@ fn count_shows_a_write_at_once_and_awaits_confirmation_only_if_its_keys_are_hash
     let mut device = cluster.start_device(1, &[OPEN_JOBS]);
     let read_counts = |device: &DeviceProcess| {
         let read_count =
-            |own: &Json| json!([own["rows"][0]["count"], own["is_awaiting_confirmation"]]);
+            |item: &Json| json!([item["rows"][0]["count"], item["is_awaiting_confirmation"]]);
         json!(["hashed", "declared"].map(|query| read_count(device.get_result(query))))
     };
     for query in ["hashed", "declared"] {

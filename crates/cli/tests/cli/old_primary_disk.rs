@@ -71,8 +71,10 @@ fn check_old_disk(remembers_note: bool, while_down: impl FnOnce(&mut Deployment)
     reader
         .wait_until("the list is stale", |device, _| device.get_result(NOTES)["status"] == "stale");
     wait_until("the metric counts the held devices", || {
-        let counts =
-            deployment.nodes.iter().map(|own| own.read_metric("muster_undeclared_restore_devices"));
+        let counts = deployment
+            .nodes
+            .iter()
+            .map(|node| node.read_metric("muster_undeclared_restore_devices"));
         counts.sum::<f64>() == if remembers_note { 2.0 } else { 1.0 }
     });
     assert_eq!(reader.get_history(NOTES, start, read_numbers), [[1]]);

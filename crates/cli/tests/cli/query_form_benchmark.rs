@@ -117,7 +117,7 @@ fn measure_query_forms() {
     let pairs = FORMS.iter().map(|&query| (query, MUTATION_FORMS[0]));
     let mut numbers = 1_000_000..;
     for (query, mutation) in
-        pairs.chain(MUTATION_FORMS[1..].iter().map(|&own| (("groups", TOTALS_SQL), own)))
+        pairs.chain(MUTATION_FORMS[1..].iter().map(|&form| (("groups", TOTALS_SQL), form)))
     {
         ITEM_COUNTS
             .iter()

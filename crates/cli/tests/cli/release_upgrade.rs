@@ -137,7 +137,10 @@ fn check_upgrade(cluster: &mut Cluster) {
     let sql = "SELECT array_agg(concat(stock, ' ', urgency) ORDER BY id) FROM tickets";
     assert_eq!(cluster.run_sql(sql), r#"{"3 high","20 high","30 low"}"#);
     let rejections = device.get_rejections();
-    assert_eq!(Vec::from_iter(rejections.iter().map(|own| &own["args"]["amount"])), [8]);
+    assert_eq!(
+        Vec::from_iter(rejections.iter().map(|rejection| &rejection["args"]["amount"])),
+        [8]
+    );
 
     cluster.run_sql(
         "CREATE TABLE late_tickets PARTITION OF tickets DEFAULT; ALTER TYPE urgency ADD VALUE 'mid' BEFORE 'high';
@@ -203,7 +206,10 @@ fn released_device_keeps_syncing_with_a_new_node_until_it_is_upgraded() {
         wait_until_equal(&cluster, &mut device, &[]);
         assert_eq!(cluster.run_sql("SELECT stock FROM tickets WHERE id = 1"), "3");
         let rejections = device.get_rejections();
-        assert_eq!(Vec::from_iter(rejections.iter().map(|own| &own["args"]["amount"])), [8]);
+        assert_eq!(
+            Vec::from_iter(rejections.iter().map(|rejection| &rejection["args"]["amount"])),
+            [8]
+        );
 
         cluster.run_sql("UPDATE tickets SET stock = 50 WHERE id = 2");
         wait_until_equal(&cluster, &mut device, &[]);

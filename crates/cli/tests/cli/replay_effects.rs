@@ -79,9 +79,9 @@ pub fn write(cluster: &Cluster, device: &mut DeviceProcess, name: &str, argument
 
 /// Each rejection must be `superseded`.
 fn list_superseded(device: &mut DeviceProcess) -> Vec<String> {
-    let get_name = |own: &Json| {
-        assert_eq!(own["code"], "superseded", "{own}");
-        own["mutation"].as_str().unwrap().to_owned()
+    let get_name = |json: &Json| {
+        assert_eq!(json["code"], "superseded", "{json}");
+        json["mutation"].as_str().unwrap().to_owned()
     };
     device.get_rejections().iter().map(get_name).collect()
 }
@@ -240,7 +240,7 @@ fn two_restores_that_lose_two_rows_with_one_key_do_not_merge_their_writes() {
     cluster.run_sql("SELECT setval('orders_id_seq', 99)");
     devices.iter_mut().for_each(|device| reconnect(&cluster, device));
     assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 100 a 0, 101 b 0");
-    assert_eq!(devices.each_mut().map(|own| list_superseded(own).len()), [4, 4]);
+    assert_eq!(devices.each_mut().map(|item| list_superseded(item).len()), [4, 4]);
 }
 
 #[test]
@@ -284,7 +284,7 @@ fn push_rejected_write_again(restart_node: impl FnOnce(&mut Node)) -> String {
     options.store_path = cluster.get_path("backup.store");
     for suffix in ["", "-wal"] {
         let [from, to] = [&devices[0].options, &options]
-            .map(|own| format!("{}{suffix}", own.store_path.display()));
+            .map(|item| format!("{}{suffix}", item.store_path.display()));
         std::fs::copy(from, to).unwrap();
     }
     cluster.run_sql("DELETE FROM orders");

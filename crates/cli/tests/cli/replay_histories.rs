@@ -144,8 +144,8 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
                 None => (cluster.run_sql(&sql), None).1,
             };
             let new = read_state(&cluster);
-            let names = old.keys().chain(new.keys()).filter(|&own| old.get(own) != new.get(own));
-            let effect = names.map(|own| (own.clone(), new.get(own).cloned())).collect();
+            let names = old.keys().chain(new.keys()).filter(|&key| old.get(key) != new.get(key));
+            let effect = names.map(|name| (name.clone(), new.get(name).cloned())).collect();
             let row_count_change = new.len().cmp(&old.len());
             writes.push(Write { origin, effect, group, row_count_change, is_lost: false });
             if step.is_none() && random.random_bool(0.05) {
@@ -180,8 +180,9 @@ fn check_history(seed: u64, reissues_keys: bool) -> usize {
         Vec::from_iter(writes.iter().map(|write| (write.origin, write.is_lost, &write.effect)));
     let mut reported_inserts = Vec::new();
     for (write_index, write) in writes.iter().enumerate().filter(|(_, write)| !write.is_lost) {
-        let rejection = (write.origin)
-            .and_then(|(index, id)| rejections[index].iter().find(|own| own["mutation_id"] == id));
+        let rejection = (write.origin).and_then(|(index, id)| {
+            rejections[index].iter().find(|item| item["mutation_id"] == id)
+        });
         if let Some(rejection) = rejection {
             let is_contested = writes[find_first_contesting_index(write_index, &restores)..]
                 .iter()

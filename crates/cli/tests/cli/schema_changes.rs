@@ -78,7 +78,9 @@ fn installed_applications_follow_harmless_changes_without_an_error() {
         let mut catalogs = report.as_array().unwrap().iter();
         catalogs.any(|catalog| {
             let mut definitions = catalog["definitions"].as_array().unwrap().iter();
-            definitions.any(|own| own["name"] == "by_urgency" && own["subscription_count"] == 2)
+            definitions.any(|definition| {
+                definition["name"] == "by_urgency" && definition["subscription_count"] == 2
+            })
         })
     });
 }

@@ -134,7 +134,11 @@ async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
         }
     }
     client.close().await;
-    assert!(subscriptions.values().all(|own| own.get_result().status != QueryStatus::Current));
+    assert!(
+        subscriptions
+            .values()
+            .all(|subscription| subscription.get_result().status != QueryStatus::Current)
+    );
 }
 
 async fn list_rejections(client: &Client) -> Json {

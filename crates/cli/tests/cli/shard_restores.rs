@@ -29,9 +29,9 @@ fn write_note(shard: &Cluster, device: &mut DeviceProcess, number: u64) {
 
 /// The numbers of the notes that the device reports.
 fn list_reported_notes(device: &mut DeviceProcess) -> Vec<u64> {
-    let get_number = |own: &Json| {
-        assert_eq!(own["code"], "lost", "{own}");
-        own["args"]["body"].as_str().unwrap().parse().unwrap()
+    let get_number = |json: &Json| {
+        assert_eq!(json["code"], "lost", "{json}");
+        json["args"]["body"].as_str().unwrap().parse().unwrap()
     };
     device.get_rejections().iter().map(get_number).collect()
 }
@@ -40,7 +40,7 @@ fn list_notes(shard: &Cluster) -> Vec<u64> {
     shard
         .run_sql("SELECT body FROM notes ORDER BY id")
         .lines()
-        .map(|own| own.parse().unwrap())
+        .map(|line| line.parse().unwrap())
         .collect()
 }
 
@@ -160,7 +160,7 @@ fn fence_that_overlaps_an_assignment_causes_no_false_loss() {
     copy_depot(&shards[0], &shards[1]);
     std::thread::scope(|scope| {
         let mut assignment = None;
-        let urls = shards.each_ref().map(|own| own.database_url.clone());
+        let urls = shards.each_ref().map(|item| item.database_url.clone());
         let run_command = move |action: &[&str]| {
             run_muster(
                 &[&["shards", "--database-url", &urls[0], "--database-url", &urls[1]], action]
@@ -221,7 +221,11 @@ fn check_history(seed: u64) -> usize {
     wait_until(&format!("each note of seed {seed} is present or reported"), || {
         reported = list_reported_notes(&mut device);
         shards.iter().zip(&written).all(|(shard, numbers)| {
-            numbers.iter().copied().filter(|own| !reported.contains(own)).eq(list_notes(shard))
+            numbers
+                .iter()
+                .copied()
+                .filter(|number| !reported.contains(number))
+                .eq(list_notes(shard))
         })
     });
     reported.len()

@@ -79,8 +79,10 @@ fn write_whose_reply_was_lost_is_applied_once_after_the_token_changes_shard() {
     device.set_online(true);
     shards[1].wait_until_settled(&mut device);
     let rejections = device.get_rejections();
-    let verdicts: Vec<_> =
-        rejections.iter().map(|own| json!([own["mutation_id"], own["code"]])).collect();
+    let verdicts: Vec<_> = rejections
+        .iter()
+        .map(|rejection| json!([rejection["mutation_id"], rejection["code"]]))
+        .collect();
     assert_eq!(verdicts, [json!([4, "no_row"]), json!([5, "claims_changed"])]);
     assert_eq!(
         [get_stock(&shards[0], 3), get_stock(&shards[1], 3), get_stock(&shards[1], 4)],

@@ -40,7 +40,10 @@ fn stored_database_and_device_with_pending_writes_continue_after_an_upgrade() {
     assert_eq!(device.get_history(JOBS, 0, read_numbers), [[2, 3]]);
     assert_eq!(device.get_history(USAGE, 0, read_numbers), [[1, 2, 3]]);
     let rejections = device.get_rejections();
-    assert_eq!(rejections.iter().map(|own| &own["args"]["body"]).collect::<Vec<_>>(), ["Rejected"]);
+    assert_eq!(
+        rejections.iter().map(|rejection| &rejection["args"]["body"]).collect::<Vec<_>>(),
+        ["Rejected"]
+    );
     assert_eq!(cluster.get_stock(3), 997);
 }
 

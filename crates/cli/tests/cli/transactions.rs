@@ -21,7 +21,8 @@ fn run_transaction(device: &mut DeviceProcess, calls: Json) -> u64 {
 }
 
 fn list_rejections(device: &mut DeviceProcess) -> Vec<String> {
-    let format = |own: &Json| format!("{} {}", own["mutation_id"], own["code"].as_str().unwrap());
+    let format =
+        |json: &Json| format!("{} {}", json["mutation_id"], json["code"].as_str().unwrap());
     device.get_rejections().iter().map(format).collect()
 }
 

@@ -89,7 +89,7 @@ fn write_that_a_node_may_have_is_not_undone() {
     proxy.release_messages();
     device.set_online(true);
     cluster.wait_until_settled(&mut device);
-    let events = Vec::from_iter(device.events.iter().filter(|own| own["event"] == "verdict"));
+    let events = Vec::from_iter(device.events.iter().filter(|event| event["event"] == "verdict"));
     assert_eq!(
         events,
         [&json!({"event": "verdict", "mutation_id": mutation_id, "verdict": "applied"})]

@@ -71,8 +71,9 @@ impl Downloads {
     /// The state and the count of saved chunks.
     pub fn get_progress(&self, hash: AttachmentHash) -> (AttachmentState, u32) {
         let download = self.by_hash.get(&hash);
-        download
-            .map_or((AttachmentState::Absent, 0), |own| (own.state, own.saved_indexes.len() as u32))
+        download.map_or((AttachmentState::Absent, 0), |download| {
+            (download.state, download.saved_indexes.len() as u32)
+        })
     }
 
     pub fn is_active(&self, hash: AttachmentHash) -> bool {
@@ -85,8 +86,10 @@ impl Downloads {
 
     pub fn handle_timeout(&mut self, now: Duration) {
         if self.deadline.is_some_and(|deadline| deadline <= now) {
-            self.by_hash.values_mut().for_each(|own| _ = own.retry_at.take_if(|time| *time <= now));
-            self.deadline = self.by_hash.values().filter_map(|own| own.retry_at).min();
+            self.by_hash
+                .values_mut()
+                .for_each(|download| _ = download.retry_at.take_if(|time| *time <= now));
+            self.deadline = self.by_hash.values().filter_map(|item| item.retry_at).min();
             self.is_changed = true;
         }
     }
@@ -100,7 +103,7 @@ impl Downloads {
 
     pub fn cancel_download(&mut self, hash: AttachmentHash) {
         if self.by_hash.remove(&hash).is_some() {
-            self.order.retain(|own| *own != hash);
+            self.order.retain(|candidate| *candidate != hash);
         }
     }
 
@@ -143,7 +146,7 @@ impl Downloads {
 
     /// Counts a reply, and returns its download unless that has ended.
     fn take_reply(&mut self, hash: AttachmentHash) -> Option<&mut Download> {
-        self.unanswered.remove(self.unanswered.iter().position(|own| *own == hash)?);
+        self.unanswered.remove(self.unanswered.iter().position(|candidate| *candidate == hash)?);
         self.is_changed = true;
         let download = self.by_hash.get_mut(&hash)?;
         if !self.unanswered.contains(&hash) {
@@ -153,7 +156,7 @@ impl Downloads {
     }
 
     fn postpone_download(&mut self, hash: AttachmentHash, delays: [Duration; 2], now: Duration) {
-        let Some(download) = self.by_hash.get_mut(&hash).filter(|own| own.retry_at.is_none())
+        let Some(download) = self.by_hash.get_mut(&hash).filter(|item| item.retry_at.is_none())
         else {
             return;
         };
@@ -186,10 +189,10 @@ impl Attachments {
             return Ok(());
         }
         let earlier = self.downloads.by_hash.get(&hash);
-        let lacks_room = |own: &Download| {
+        let lacks_room = |download: &Download| {
             Ok::<_, Error>(
-                own.state == AttachmentState::Absent
-                    && !self.has_room_to_prefetch(own.size.unwrap_or(0))?,
+                download.state == AttachmentState::Absent
+                    && !self.has_room_to_prefetch(download.size.unwrap_or(0))?,
             )
         };
         if let Some(earlier) = earlier.filter(|_| is_prefetch)
@@ -204,12 +207,12 @@ impl Attachments {
             queries.extend(
                 earlier
                     .into_iter()
-                    .filter(|own| own.is_active())
-                    .flat_map(|own| own.queries.clone()),
+                    .filter(|item| item.is_active())
+                    .flat_map(|item| item.queries.clone()),
             );
         }
         let requested_indexes =
-            earlier.map(|own| own.requested_indexes.clone()).unwrap_or_default();
+            earlier.map(|earlier| earlier.requested_indexes.clone()).unwrap_or_default();
         let saved_indexes =
             file.map(|file| self.get_store()?.list_chunk_indexes(file.id)).transpose()?;
         let download = Download {
@@ -277,7 +280,8 @@ impl Attachments {
         let Some(download) = self.downloads.take_reply(hash) else { return };
         (download.state, download.failure_count) = (AttachmentState::Downloading, 0);
         self.changed_hashes.push(hash);
-        if !is_chunk_size(size, index, bytes.len()) || download.size.is_some_and(|own| own != size)
+        if !is_chunk_size(size, index, bytes.len())
+            || download.size.is_some_and(|candidate| candidate != size)
         {
             download.state = AttachmentState::Damaged;
             let _ = self

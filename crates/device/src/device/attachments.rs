@@ -123,7 +123,7 @@ impl Device {
             .attachments
             .update_uses(&self.writes.queue, self.writes.get_verdicts().verified_id);
         if let Some(error) =
-            self.attachments.error.take().or(result.err().map(|own| own.to_string()))
+            self.attachments.error.take().or(result.err().map(|item| item.to_string()))
         {
             self.last_error = Some(error);
         }

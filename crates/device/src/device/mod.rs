@@ -88,10 +88,10 @@ impl Device {
             // A migration, or the reset of a damaged file, did not fit.
             Err(Error::StoreFull) if create_reserve().release_all() == Ok(true) => {
                 let mut device = Self::open_store(config.clone(), create_reserve(), now)?;
-                device.queries.is_reserve_lent = true;
+                device.queries.is_reserved_space_exceeded = true;
                 Ok(device)
             }
-            Ok(mut device) if !device.queries.is_reserve_lent => {
+            Ok(mut device) if !device.queries.is_reserved_space_exceeded => {
                 // If the copies do not fit beside the reserve, the next opening creates them.
                 let _ = device.writes.queue.create_copies();
                 Ok(device)
@@ -145,9 +145,9 @@ impl Device {
                     .and_then(|()| writes.queue.add_missing_checksums());
             result.and(writes.queue.truncate_log())
         };
-        let is_reserve_lent =
+        let is_reserved_space_exceeded =
             upgrade_writes() == Err(Error::StoreFull) && reserve.release_all() == Ok(true);
-        if is_reserve_lent {
+        if is_reserved_space_exceeded {
             // A full disk must not keep the store from opening, and the next opening continues.
             let _ = upgrade_writes();
         }
@@ -159,7 +159,7 @@ impl Device {
             (config.storage, config.faults, config.time_zone),
             random,
         )?;
-        (queries.now, queries.is_reserve_lent) = (now, is_reserve_lent);
+        (queries.now, queries.is_reserved_space_exceeded) = (now, is_reserved_space_exceeded);
         let attachments_path = append_suffix(&config.store_path, ATTACHMENTS_SUFFIX);
         let mut attachments = Attachments::open(
             attachments_path,
@@ -264,7 +264,7 @@ impl Device {
     /// The wall-clock time of the last confirmation of each subscribed query that is current. With
     /// it, an application in another thread can end that status while the device does not run.
     pub fn list_confirmation_times(&mut self) -> Vec<(crate::QueryId, u64)> {
-        self.list_expirations().into_iter().map(|(id, own)| (id, own.confirmed_at_ms)).collect()
+        self.list_expirations().into_iter().map(|(id, item)| (id, item.confirmed_at_ms)).collect()
     }
 
     /// The same for a driver that shares the device's monotonic clock.
@@ -280,7 +280,7 @@ impl Device {
     /// Whether a list, a verdict or a catalog has found the disk full since the last call. A driver
     /// must open the store again if its file system reuses freed space only then.
     pub fn take_space_shortage(&mut self) -> bool {
-        std::mem::take(&mut self.queries.has_lacked_space)
+        std::mem::take(&mut self.queries.has_storage_shortage)
     }
 
     /// While `is_deferred`, only the reserve gives way to writes and lists. On such a file system,
@@ -293,12 +293,12 @@ impl Device {
     fn update_queries<T>(&mut self, update: impl FnOnce(&mut Queries, &mut WriteLog) -> T) -> T {
         self.queries.now = self.now;
         self.queries.is_catalog_overdue = self.is_catalog_overdue();
-        let had_lacked_space = std::mem::take(&mut self.queries.has_lacked_space);
+        let had_lacked_space = std::mem::take(&mut self.queries.has_storage_shortage);
         let result = update(&mut self.queries, &mut self.writes);
-        if self.queries.has_lacked_space {
+        if self.queries.has_storage_shortage {
             self.attachments.free_space();
         }
-        self.queries.has_lacked_space |= had_lacked_space;
+        self.queries.has_storage_shortage |= had_lacked_space;
         while let Some(effect) = self.queries.poll_effect() {
             match effect {
                 Effect::Event(event) => self.emit_event(event),

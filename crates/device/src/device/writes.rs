@@ -49,7 +49,8 @@ impl Device {
         let mut images = prepare_write(self, true)?;
         self.queries.is_starting = false;
         let position = self.queries.find_shown_position(&mutation);
-        let oldest_lsn = position.map_or(u64::MAX, |own| self.queries.find_oldest_lsn(own));
+        let oldest_lsn =
+            position.map_or(u64::MAX, |position| self.queries.find_oldest_lsn(position));
         let shown = (self.queries.get_ordinal(), position, oldest_lsn);
         // A store that has a write must know its subject.
         self.flush_access()?;

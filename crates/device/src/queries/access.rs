@@ -70,9 +70,9 @@ impl Queries {
     pub(super) fn has_hidden_rows(&self, query: &Query) -> bool {
         let definition = self.definitions.get(&query.name);
         let inputs =
-            definition.and_then(|(_, own)| self.list_shared_inputs(own, &query.arguments).ok());
+            definition.and_then(|(_, item)| self.list_shared_inputs(item, &query.arguments).ok());
         let input_keys =
-            inputs.iter().flatten().map(|(plan, own)| self.resolve_key(&plan.name, own));
+            inputs.iter().flatten().map(|(plan, item)| self.resolve_key(&plan.name, item));
         (input_keys.chain([query.key.clone()]))
             .filter_map(|key| self.store.load_query(&key, None).ok()?)
             .any(|record| !self.can_show(&record.binding))
@@ -95,7 +95,7 @@ impl Queries {
             let plan = plans.find(|plan| plan.id == plan_id);
             let is_covered = plan.is_some_and(|plan| match parameters {
                 Some(parameters) => self.can_show(&Binding::new(plan.clone(), parameters)),
-                None => plan.parameters.iter().all(|own| !own.is_claim),
+                None => plan.parameters.iter().all(|parameter| !parameter.is_claim),
             });
             download_keys.extend((!is_covered).then_some(key));
         }

@@ -29,9 +29,9 @@ impl Queries {
         let bindings =
             lists.chain(sets).take(ATTACHMENT_QUERY_COUNT_MAX).map(|(.., binding)| binding);
         bindings
-            .map(|own| QueryReference {
-                definition: own.plan.id,
-                arguments: own.encode_arguments(),
+            .map(|binding| QueryReference {
+                definition: binding.plan.id,
+                arguments: binding.encode_arguments(),
             })
             .collect()
     }

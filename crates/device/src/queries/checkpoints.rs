@@ -124,8 +124,8 @@ impl Queries {
         for (id, query) in &mut self.by_id {
             query.is_current &= query_ids.contains(id) || query.working_set.is_some();
         }
-        let awaited_sets =
-            self.find_sets_to_correct(rejections.range(decided_id + 1..).map(|own| *own.0));
+        let awaited_sets = self
+            .find_sets_to_correct(rejections.range(decided_id + 1..).map(|rejection| *rejection.0));
         let Checkpoint { position, time_ms, .. } = checkpoint;
         self.record_node_time(time_ms);
         if let Some(connection) = &mut self.connection {
@@ -180,7 +180,10 @@ impl Queries {
         let is_corrected = |(id, rejected_id): (&QueryId, &MutationId)| {
             let subscription = self.by_id.get(id).and_then(|query| query.subscription.as_ref());
             subscription.is_none_or(|subscription| {
-                subscription.prepared_set.as_ref().is_some_and(|own| own.watermark >= *rejected_id)
+                subscription
+                    .prepared_set
+                    .as_ref()
+                    .is_some_and(|prepared_set| prepared_set.watermark >= *rejected_id)
             })
         };
         let is_awaited_list = |query: &Query| {
@@ -190,7 +193,7 @@ impl Queries {
             };
             query.working_set.is_none()
                 && query.error.is_none()
-                && query.subscription.as_ref().is_some_and(|own| !own.is_overdue)
+                && query.subscription.as_ref().is_some_and(|subscription| !subscription.is_overdue)
                 && query.confirmed.as_ref().is_some_and(has_backlog)
         };
         let is_ready = |staged: &mut StagedCheckpoint| {
@@ -203,11 +206,13 @@ impl Queries {
         };
         let connection =
             self.connection.as_mut().filter(|connection| connection.clock.is_synchronized());
-        let Some(mut staged) = connection.and_then(|own| own.staged.take_if(is_ready)) else {
+        let Some(mut staged) =
+            connection.and_then(|connection| connection.staged.take_if(is_ready))
+        else {
             return;
         };
         for (_, query) in self.by_id.iter_mut().filter(|(id, _)| !staged.query_ids.contains(id)) {
-            query.subscription.iter_mut().for_each(|own| own.is_overdue = true);
+            query.subscription.iter_mut().for_each(|item| item.is_overdue = true);
         }
         staged.query_ids.retain(|&id| !self.extend_window(id, staged.watermark));
         let get_size = |id: &QueryId| Some((self.by_id.get(id)?.get_staged()?.get_size(), *id));
@@ -217,10 +222,10 @@ impl Queries {
             // Only a new connection repeats verdicts that were not stored.
             Err(Error::StoreFull) => {
                 let has_verdicts = log.get_verdicts().verified_id == watermark;
-                let largest_id = sizes.last().filter(|_| has_verdicts).map(|own| own.1);
+                let largest_id = sizes.last().filter(|_| has_verdicts).map(|size| size.1);
                 self.recover_full_checkpoint(
                     log,
-                    sizes.iter().map(|own| own.1).collect(),
+                    sizes.iter().map(|size| size.1).collect(),
                     largest_id,
                 )
             }
@@ -256,8 +261,9 @@ impl Queries {
             queries.save_verdicts(log, watermark, &rejections)
         })?;
         let rejected_ids = Vec::from_iter(rejections.into_keys());
-        let has_base =
-            |query: &Query| query.subscription.as_ref().is_some_and(|own| own.base.is_some());
+        let has_base = |query: &Query| {
+            query.subscription.as_ref().is_some_and(|subscription| subscription.base.is_some())
+        };
         query_ids.retain(|id| self.by_id.get(id).is_some_and(has_base));
         self.remove_incomplete_parts(&mut query_ids);
         let held_ids = match is_replay {
@@ -367,7 +373,8 @@ impl Queries {
         checkpoint: CheckpointRecord,
     ) -> Result<QueryUpdate, OverlayError> {
         let query = self.by_id.get_mut(&id).ok_or(OverlayError::UnknownQuery(id))?;
-        let staged = query.subscription.as_mut().and_then(|own| own.staged.take());
+        let staged =
+            query.subscription.as_mut().and_then(|subscription| subscription.staged.take());
         let is_rebinding = query.is_rebinding();
         query.working_set = None;
         let Some((staged, binding)) = staged.zip(query.target.clone()) else {

@@ -48,7 +48,7 @@ impl Queries {
             .and_then(|()| Composed::new(plan, (&arguments, self.get_clock()), &inputs, &part_ids));
         // An earlier version may have read one of the parts as a large set.
         let set_part_id = composed.as_ref().ok().and_then(Composed::find_set_part_id);
-        for &part_id in part_ids.iter().filter(|&&own| Some(own) != set_part_id) {
+        for &part_id in part_ids.iter().filter(|&&part_id| Some(part_id) != set_part_id) {
             if self.by_id[&part_id].asks_for_set() && plan.find_parent_name().is_none() {
                 self.end_subscription(part_id);
                 let part = self.get_query(part_id);
@@ -80,7 +80,11 @@ impl Queries {
     /// Adds to `query_ids` the composed queries whose parts it has.
     pub(super) fn add_composed_ids(&self, query_ids: &mut Vec<QueryId>) {
         for (&id, query) in self.by_id.iter().filter(|(_, query)| query.is_used()) {
-            if query.composed.as_ref().is_some_and(|own| query_ids.contains(&own.part_ids[0])) {
+            if query
+                .composed
+                .as_ref()
+                .is_some_and(|composed| query_ids.contains(&composed.part_ids[0]))
+            {
                 query_ids.push(id);
             }
         }
@@ -90,7 +94,7 @@ impl Queries {
         let composed = self.by_id.iter().filter(|(_, query)| query.composed.is_some());
         for id in composed.map(|(&id, _)| id).collect::<Vec<_>>() {
             let mut composed = self.get_query(id).composed.take();
-            composed.iter_mut().for_each(|own| self.update_composed(id, own));
+            composed.iter_mut().for_each(|item| self.update_composed(id, item));
             self.get_query(id).composed = composed;
         }
     }
@@ -99,13 +103,15 @@ impl Queries {
     pub(super) fn request_set_part(&mut self, id: QueryId) -> bool {
         let used = self.by_id.values().filter(|query| query.is_used());
         let mut queries = used.filter_map(|query| query.composed.as_ref());
-        let composed = queries.find(|own| own.find_set_part_id() == Some(id));
-        let Some(part_ids) = composed.map(|own| own.part_ids.clone()) else { return false };
+        let composed = queries.find(|query| query.find_set_part_id() == Some(id));
+        let Some(part_ids) = composed.map(|composed| composed.part_ids.clone()) else {
+            return false;
+        };
         if std::mem::replace(&mut self.get_query(id).requests_set, true) {
             return false;
         }
         // The clock's part has waited for this one, and no later checkpoint need name it.
-        part_ids.into_iter().for_each(|own| self.end_subscription(own));
+        part_ids.into_iter().for_each(|part_id| self.end_subscription(part_id));
         true
     }
 
@@ -113,8 +119,9 @@ impl Queries {
     /// later checkpoint need name them.
     pub(super) fn resume_waiting_parts(&mut self, id: QueryId) {
         let all = self.by_id.values().filter_map(|query| query.composed.as_ref());
-        let part_ids =
-            all.filter(|own| own.find_set_part_id() == Some(id)).flat_map(|own| &own.part_ids[1..]);
+        let part_ids = all
+            .filter(|candidate| candidate.find_set_part_id() == Some(id))
+            .flat_map(|item| &item.part_ids[1..]);
         for part_id in Vec::from_iter(part_ids.copied()) {
             if !self.by_id[&part_id].is_current {
                 self.end_subscription(part_id);
@@ -136,7 +143,7 @@ impl Queries {
 
     /// The large set that is the result of `query`: its own, or that of its part.
     pub(super) fn find_result_set<'a>(&'a self, query: &'a Query) -> Option<&'a ShownSet> {
-        let part = query.get_shown_composed().and_then(|own| self.find_set_part(own));
+        let part = query.get_shown_composed().and_then(|composed| self.find_set_part(composed));
         part.unwrap_or(query).get_shown_set()
     }
 
@@ -147,21 +154,23 @@ impl Queries {
             return Some(composed.part_ids.clone());
         }
         // The result of a large set may have only its first rows.
-        let get_confirmed =
-            |id: &QueryId| self.by_id[id].confirmed.as_ref().filter(|own| own.set.is_none());
+        let get_confirmed = |id: &QueryId| {
+            self.by_id[id].confirmed.as_ref().filter(|confirmed| confirmed.set.is_none())
+        };
         let find_input = |index: usize| {
             let (part, plan) = (&composed.plan.parts[index], &composed.part_plans[index]);
             let mut ids = std::iter::once(&composed.part_ids[index]).chain(&composed.part_ids);
             ids.find(|id| {
-                get_confirmed(id)
-                    .is_some_and(|own| is_part_compatible(part, plan, &own.binding.plan))
+                get_confirmed(id).is_some_and(|confirmed| {
+                    is_part_compatible(part, plan, &confirmed.binding.plan)
+                })
             })
         };
         let ids: Vec<_> = (0..composed.part_ids.len())
             .map(|index| find_input(index).copied())
             .collect::<Option<_>>()?;
         // Parts that were stored at different times would show a state that the database never had.
-        let get_position = |id| get_confirmed(id).map(|own| own.checkpoint.position);
+        let get_position = |id| get_confirmed(id).map(|confirmed| confirmed.checkpoint.position);
         let has_one_position = ids.iter().all(|id| get_position(id) == get_position(&ids[0]));
         // While a list becomes a large set, the clock advances. No row is computed from it.
         (has_one_position || composed.find_set_part_id().is_some()).then_some(ids)
@@ -221,8 +230,8 @@ impl Queries {
                 let mut composition = Composition::default();
                 composition.ignores_errors = true;
                 let (plan, parameters) = (&composed.plan, &composed.parameters);
-                let result = inputs.and_then(|own| {
-                    composition.update_result(plan, parameters, &own, previous)?.ok()
+                let result = inputs.and_then(|inputs| {
+                    composition.update_result(plan, parameters, &inputs, previous)?.ok()
                 });
                 (composed.rows, composed.error) = (Rows(result), Some(error.to_string()))
             }
@@ -234,8 +243,9 @@ impl Queries {
         }
         composed.part_rows = part_rows;
         let held_keys = composed.composition.encode_held_keys();
-        composed.unsaved_keys =
-            record_id.zip(Some(held_keys).filter(|own| *own != composed.composition.stored_keys));
+        composed.unsaved_keys = record_id.zip(
+            Some(held_keys).filter(|candidate| *candidate != composed.composition.stored_keys),
+        );
     }
 
     /// Stores the keys of the written rows that the composed queries keep beyond their LIMITs.
@@ -255,7 +265,8 @@ impl Queries {
 
     pub(super) fn find_oldest_part(&self, composed: &Composed) -> Option<&Query> {
         let parts = composed.part_ids.iter().map(|id| &self.by_id[id]);
-        let get_ordinal = |part: &&Query| part.confirmed.as_ref().map(|own| own.checkpoint.ordinal);
+        let get_ordinal =
+            |part: &&Query| part.confirmed.as_ref().map(|confirmed| confirmed.checkpoint.ordinal);
         self.find_set_part(composed).or_else(|| parts.min_by_key(get_ordinal))
     }
 

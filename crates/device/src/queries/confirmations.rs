@@ -65,7 +65,8 @@ impl Queries {
         let staged = self.connection.as_ref().and_then(|connection| connection.staged.as_ref());
         let is_staging = staged.is_some();
         let received_id = staged.map_or(verified_id, |staged| staged.watermark);
-        if watermark > received_id || self.connection.iter().any(|own| !own.clock.is_synchronized())
+        if watermark > received_id
+            || self.connection.iter().any(|item| !item.clock.is_synchronized())
         {
             return Ok(Outcome::Blocked);
         }
@@ -73,7 +74,10 @@ impl Queries {
         // Until a replay is complete, the set would hide writes that were confirmed before. Another
         // confirmation follows the next verdict.
         if received_id < decided_id
-            || query.confirmed.as_ref().is_some_and(|own| watermark < own.checkpoint.watermark)
+            || query
+                .confirmed
+                .as_ref()
+                .is_some_and(|confirmed| watermark < confirmed.checkpoint.watermark)
         {
             return Ok(Outcome::Finished);
         }
@@ -150,8 +154,8 @@ impl Queries {
         let table = &binding.plan.sources[0].table.name;
         let is_unchanged = previous_set.is_some_and(|shown| Arc::ptr_eq(&shown.pages, &pages))
             && previous.is_some_and(|previous| previous.digest == digest);
-        let has_writes =
-            self.last_write_ids.get(table) > previous.map(|own| &own.checkpoint.watermark);
+        let has_writes = self.last_write_ids.get(table)
+            > previous.map(|previous| &previous.checkpoint.watermark);
 
         let (mut next, mut change) = (None, EntriesChange::Unchanged);
         if !is_unchanged {

@@ -70,7 +70,9 @@ impl Queries {
         // A query that is still loading has no scan of the new pages.
         self.has_set_work = true;
         let all = self.by_id.values_mut().filter_map(|query| query.derived.as_mut());
-        let scans = all.filter(|own| own.parent_id == parent_id).flat_map(|own| &mut own.scans);
+        let scans = all
+            .filter(|candidate| candidate.parent_id == parent_id)
+            .flat_map(|item| &mut item.scans);
         scans.for_each(|scan| scan.merged_rows = None);
     }
 
@@ -81,7 +83,7 @@ impl Queries {
             return;
         };
         let all = self.by_id.values_mut().filter_map(|query| query.derived.as_mut());
-        for derived in all.filter(|own| own.parent_id == parent_id) {
+        for derived in all.filter(|candidate| candidate.parent_id == parent_id) {
             derived.scans.retain_mut(|scan| scan.adopt_pages(&pages));
             if derived.scans.is_empty() {
                 self.scan_retry_at = Some(self.now.monotonic + SCAN_RETRY_DELAY);
@@ -126,7 +128,7 @@ impl Queries {
 
     /// Loads the retained rows of the queries that were derived from `parent_ids` while those were hidden.
     pub(super) fn reload_derived_rows(&mut self, log: &WriteLog, parent_ids: &[QueryId]) {
-        for id in self.list_derived_queries(|own| parent_ids.contains(&own.parent_id)) {
+        for id in self.list_derived_queries(|item| parent_ids.contains(&item.parent_id)) {
             let query = &self.by_id[&id];
             let record_id = self.get_current_source(query).get_record_id();
             let stored = self.load_retained_rows(log, &query.key, record_id).unwrap_or_default();
@@ -137,13 +139,13 @@ impl Queries {
     }
 
     pub fn release_parent(&mut self, derived: Option<Box<Derived>>) {
-        self.release_dependents(derived.map(|own| own.parent_id));
+        self.release_dependents(derived.map(|derived| derived.parent_id));
     }
 
     /// Drops the retained rows of the derived queries whose parent's stored rows are deleted.
     pub(super) fn forget_derived_rows(&mut self, is_deleted: impl Fn(&Query) -> bool) {
-        for id in self.list_derived_queries(|own| is_deleted(&self.by_id[&own.parent_id])) {
-            self.get_query(id).derived.iter_mut().for_each(|own| own.retained_rows.clear());
+        for id in self.list_derived_queries(|item| is_deleted(&self.by_id[&item.parent_id])) {
+            self.get_query(id).derived.iter_mut().for_each(|item| item.retained_rows.clear());
         }
     }
 
@@ -200,7 +202,7 @@ impl Queries {
     ) -> Result<(), SetError> {
         let working = self.by_id[&parent_id].working_set.as_ref().ok_or(SetError::Mismatch)?;
         let format = working.format.clone();
-        for id in self.list_derived_queries(|own| own.parent_id == parent_id) {
+        for id in self.list_derived_queries(|candidate| candidate.parent_id == parent_id) {
             let has_rows = self.get_rows(id).0.is_some();
             let mut steps = 0..if has_rows { usize::MAX } else { IMMEDIATE_PAGE_COUNT };
             while steps.next().is_some() && self.advance_scan(id, &format, pages)? {}
@@ -224,11 +226,15 @@ impl Queries {
 
     /// Recomputes the derived queries whose parent has changed.
     pub fn update_derived_queries(&mut self) {
-        for id in self.list_derived_queries(|own| own.rows.0.is_none()) {
-            let earlier =
-                self.by_id[&id].earlier_id.and_then(|own| self.by_id[&own].derived.as_ref());
-            let rows = earlier.and_then(|own| own.encode_shown_writes(&self.overlay));
-            self.get_query(id).derived.iter_mut().for_each(|own| own.inherited_rows = rows.clone());
+        for id in self.list_derived_queries(|item| item.rows.0.is_none()) {
+            let earlier = self.by_id[&id]
+                .earlier_id
+                .and_then(|earlier_id| self.by_id[&earlier_id].derived.as_ref());
+            let rows = earlier.and_then(|earlier| earlier.encode_shown_writes(&self.overlay));
+            self.get_query(id)
+                .derived
+                .iter_mut()
+                .for_each(|item| item.inherited_rows = rows.clone());
         }
         for id in self.list_derived_queries(|_| true) {
             let Some(mut derived) = self.get_query(id).derived.take() else { continue };

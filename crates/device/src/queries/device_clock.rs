@@ -11,8 +11,8 @@ use crate::write_log::WriteLog;
 const MINUTE_MS: u64 = 60_000;
 
 fn reads_clock(query: &Query) -> bool {
-    let derived = query.derived.iter().flat_map(|own| &own.binding.plan.parameters);
-    let composed = query.composed.iter().flat_map(|own| &own.plan.parameters);
+    let derived = query.derived.iter().flat_map(|item| &item.binding.plan.parameters);
+    let composed = query.composed.iter().flat_map(|item| &item.plan.parameters);
     derived.chain(composed).any(Parameter::is_clock)
 }
 
@@ -40,7 +40,9 @@ impl Queries {
             query.composed.iter_mut().for_each(|composed| composed.set_clock(clock));
             let Some(derived) = &mut query.derived else { continue };
             let binding = derived.binding.clone().with_clock(clock).ok();
-            let Some(binding) = binding.filter(|own| *own != derived.binding) else { continue };
+            let Some(binding) = binding.filter(|binding| *binding != derived.binding) else {
+                continue;
+            };
             let has_rows = derived.rows.0.is_some();
             query.target.iter_mut().for_each(|target| *target = binding.clone());
             derived.replace_binding(binding);

@@ -36,7 +36,7 @@ impl Queries {
         }
         self.is_reserve_due = self.reserve.add_block()?;
         if self.reserve.is_full() {
-            self.is_reserve_lent = false;
+            self.is_reserved_space_exceeded = false;
             self.store.adapt_wal_size(self.reserve.get_size_max())?;
         }
         Ok(true)
@@ -90,14 +90,14 @@ impl Queries {
 
     /// The steps that precede the eviction of a shown set, which itself needs the rest of the reserve.
     fn free_list_share(&mut self, log: &mut WriteLog) -> bool {
-        self.has_lacked_space = true;
+        self.has_storage_shortage = true;
         !self.reserve.is_released(ReserveShare::Lists)
             && (self.free_space(log, &[SpaceSource::ReservePart, SpaceSource::UnshownData])
                 || self.lend_reserve(ReserveShare::Lists))
     }
 
     fn evict_for_share(&mut self, log: &mut WriteLog, share: ReserveShare) -> bool {
-        self.has_lacked_space = true;
+        self.has_storage_shortage = true;
         // Freeing space refills the reserve, so lending the same share again is no progress.
         let was_released = self.reserve.is_released(share);
         self.free_disk_space(log) || self.lend_reserve(share) && !was_released
@@ -105,7 +105,7 @@ impl Queries {
 
     /// Returns whether any of `share` was left.
     pub(super) fn lend_reserve(&mut self, share: ReserveShare) -> bool {
-        self.is_reserve_lent = true;
+        self.is_reserved_space_exceeded = true;
         self.reserve.release_share(share).unwrap_or(false)
     }
 
@@ -125,7 +125,7 @@ impl Queries {
 
     /// Call it before a new write, which must not get the space of [`Self::free_reserved_space`].
     pub fn restore_reserve(&mut self, log: &mut WriteLog) {
-        if std::mem::take(&mut self.is_reserve_lent) {
+        if std::mem::take(&mut self.is_reserved_space_exceeded) {
             // The write reports a full disk itself.
             let _ = self.shrink_logs(log);
         }
@@ -156,7 +156,8 @@ impl Queries {
         let file_size = self.store.get_file_size().ok();
         // The reserve can be refilled between two attempts, so releasing it may never be enough.
         let largest = largest_id.and_then(|id| self.by_id.get(&id));
-        let has_freed_space = largest.is_none_or(|own| own.failure_count < RESERVE_ATTEMPT_COUNT)
+        let has_freed_space = largest
+            .is_none_or(|largest| largest.failure_count < RESERVE_ATTEMPT_COUNT)
             && self.free_list_share(log)
             || self.evict_for_share(log, ReserveShare::Lists);
         let Some(id) = largest_id.filter(|id| self.by_id.contains_key(id)) else {

@@ -19,7 +19,7 @@ impl Queries {
 
     fn find_parameters(&self, name: &str) -> Option<&[Parameter]> {
         let catalog = self.catalog.as_ref()?;
-        let composed = catalog.find_composed_query(name).map(|own| &own.parameters[..]);
+        let composed = catalog.find_composed_query(name).map(|query| &query.parameters[..]);
         composed.or_else(|| Some(&catalog.find_query(name)?.parameters))
     }
 
@@ -29,7 +29,8 @@ impl Queries {
         let Some(values) = encode_arguments(parameters, &query.arguments) else { return Ok(()) };
         let (id, own_key) =
             (self.ids_by_key.get(&query.key), create_query_key(&query.name, &query.arguments));
-        let aliases = self.ids_by_alias.iter().filter(|own| Some(own.1) == id).map(|own| own.0);
+        let aliases =
+            self.ids_by_alias.iter().filter(|candidate| Some(candidate.1) == id).map(|id| id.0);
         let mut keys = aliases.chain([&query.key]).filter(|key| **key != own_key);
         if keys.all(|key| encode_key_arguments(parameters, key).as_ref() == Some(&values)) {
             return Ok(());
@@ -61,12 +62,12 @@ impl Queries {
     /// The keys of the open queries `name`, and then those of the stored ones, newest first.
     pub(super) fn list_known_keys(&self, name: &str) -> Vec<String> {
         let prefix = format!("[{},", serde_json::Value::from(name));
-        let open_keys = self.by_id.values().map(|own| &own.key);
+        let open_keys = self.by_id.values().map(|item| &item.key);
         // Loading the query reports a failure of the store.
         let stored_keys = self.store.list_keys(&prefix).unwrap_or_default();
-        let keys = open_keys.filter(|own| own.starts_with(&prefix)).chain(&stored_keys);
+        let keys = open_keys.filter(|open_key| open_key.starts_with(&prefix)).chain(&stored_keys);
         // The key of a replaced parent ends with the id of its plan.
-        keys.map(|own| own.trim_end_matches(|last| last != ']').to_owned()).collect()
+        keys.map(|key| key.trim_end_matches(|last| last != ']').to_owned()).collect()
     }
 }
 

@@ -33,7 +33,8 @@ impl Queries {
     fn read_membership(&mut self, log: &mut WriteLog, id: QueryId) -> Result<(), SetError> {
         let query = &self.by_id[&id];
         let key = query.key.clone();
-        let evidence = self.evidence.extract_if(.., |_, own| own.id == id).next();
+        let evidence =
+            self.closed_memberships.extract_if(.., |_, evidence| evidence.id == id).next();
         let known_plan = query.target.as_ref().map(|target| &target.plan);
         let record = self.store.load_query(&key, known_plan)?;
         let is_hidden = record.as_ref().is_some_and(|record| !self.can_show(&record.binding))
@@ -124,9 +125,9 @@ impl Queries {
         let order_pages = format.has_order().then(|| Pages::from(stored.shown_order_pages));
         let is_whole = record.is_set
             && (self.faults.is_light() || record.digest == sum_digests(&stored.shown_pages))
-            && order_pages
-                .as_ref()
-                .is_none_or(|own| count_rows(own) == count_rows(&stored.shown_pages));
+            && order_pages.as_ref().is_none_or(|order_pages| {
+                count_rows(order_pages) == count_rows(&stored.shown_pages)
+            });
         let (progress, pages) =
             (record.checkpoint.get_progress(), (stored.shown_pages.into(), order_pages));
         is_whole.then(|| ShownSet::new(format, &record.binding, progress, pages))

@@ -3,13 +3,13 @@
 mod access;
 mod attachments;
 mod checkpoints;
+mod closed_memberships;
 mod composed;
 mod confirmations;
 mod derived;
 mod device_clock;
 mod disk_space;
 mod erasure;
-mod evidence;
 mod holds;
 mod keys;
 mod memberships;
@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use checkpoints::StagedCheckpoint;
-use evidence::Evidence;
+use closed_memberships::ClosedQueryMembership;
 use foldhash::HashMap;
 use muster_overlay::Overlay;
 use muster_plan::{Catalog, DefinitionId, Name, QualifiedName, TimeZone};
@@ -67,9 +67,9 @@ pub(crate) struct Queries {
     /// Whether the reserve should be filled although no large set needs it.
     is_reserve_due: bool,
     /// More of the reserve has been released than a new write may take.
-    pub is_reserve_lent: bool,
+    pub is_reserved_space_exceeded: bool,
     /// See [`crate::Device::take_space_shortage`].
-    pub has_lacked_space: bool,
+    pub has_storage_shortage: bool,
     /// See [`crate::Device::defer_eviction`].
     pub is_eviction_deferred: bool,
     /// Neither a write nor maintenance has occurred since the store was opened.
@@ -95,7 +95,7 @@ pub(crate) struct Queries {
     /// A re-executed query has closed since the start.
     has_closed_reexecuted_query: bool,
     /// By the key of the closed query.
-    evidence: BTreeMap<String, Evidence>,
+    closed_memberships: BTreeMap<String, ClosedQueryMembership>,
     /// A query has opened, closed or advanced since `evidence` was chosen.
     is_evidence_outdated: bool,
     /// By the definition of the large set.
@@ -186,7 +186,7 @@ impl Queries {
             closed_keys: Vec::new(),
             closed_results: Vec::new(),
             has_closed_reexecuted_query: false,
-            evidence: BTreeMap::new(),
+            closed_memberships: BTreeMap::new(),
             is_evidence_outdated: false,
             indexes: HashMap::default(),
             has_set_work: !reserve.is_full(),
@@ -194,8 +194,8 @@ impl Queries {
             reserve,
             copied_size: None,
             is_reserve_due: true,
-            is_reserve_lent: false,
-            has_lacked_space: false,
+            is_reserved_space_exceeded: false,
+            has_storage_shortage: false,
             is_eviction_deferred: false,
             last_revision: 0,
             is_starting: true,
@@ -290,7 +290,7 @@ impl Queries {
     ) -> Result<Option<MutationId>, Error> {
         (self.has_set_work, self.is_reserve_due, self.is_starting) = (true, true, false);
         self.store.resume_parity();
-        let keys = self.ids_by_key.keys().chain(self.evidence.keys());
+        let keys = self.ids_by_key.keys().chain(self.closed_memberships.keys());
         let subscribed_keys: Vec<_> = keys.map(String::as_str).collect();
         let plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);
         let plan_ids = Vec::from_iter(plans.map(|plan| plan.id));

@@ -47,7 +47,8 @@ impl NodeClock {
     /// device must request a reading.
     pub fn record_arrival(&mut self, node_time: Duration, now: Duration) -> bool {
         let age = now.saturating_sub(self.convert_time(node_time));
-        let error_max = *self.error_max.insert(self.error_max.map_or(age, |own| own.min(age)));
+        let error_max =
+            *self.error_max.insert(self.error_max.map_or(age, |error_max| error_max.min(age)));
         let needs_reading = error_max > PREFERRED_ERROR_MAX
             && self.requested_at.is_none()
             && self.answer_count < REQUEST_COUNT_MAX;

@@ -23,11 +23,12 @@ impl Queries {
         };
         let (part, part_arguments) = &inputs[index];
         let is_read = |&index: &usize| {
-            let mut exprs = inputs.iter().flat_map(|(own, _)| own.iter_expressions());
-            exprs.any(|root| root.contains(|own| *own == Expr::Parameter(index)))
+            let mut exprs = inputs.iter().flat_map(|(item, _)| item.iter_expressions());
+            exprs.any(|root| root.contains(|character| *character == Expr::Parameter(index)))
         };
         let list_read_values = |arguments: &JsonObject| {
-            let indexes = (0..part.parameters.len()).filter(|&own| !part.parameters[own].is_claim);
+            let indexes =
+                (0..part.parameters.len()).filter(|&index| !part.parameters[index].is_claim);
             let values = indexes.zip(parse_arguments(&part.parameters, arguments).ok()?);
             Some(Vec::from_iter(values.filter(|(index, _)| is_read(index))))
         };
@@ -39,7 +40,7 @@ impl Queries {
             let mut arguments = arguments.clone();
             arguments.extend(other);
             let others = definition.list_inputs(&arguments).ok()?;
-            let has_same_plan = |(own, other): (&Input, &Input)| Arc::ptr_eq(&own.0, &other.0);
+            let has_same_plan = |(item, other): (&Input, &Input)| Arc::ptr_eq(&item.0, &other.0);
             inputs.iter().zip(&others).all(has_same_plan).then_some(others)
         };
         Ok(self.list_known_keys(&part.name).iter().find_map(find_inputs).unwrap_or(inputs))

@@ -23,7 +23,8 @@ impl Queries {
             if let Some(shown_writes) = query.shown_writes.take() {
                 self.overlay.resume_result(id, shown_writes);
             }
-            if let Some(set) = query.confirmed.as_mut().and_then(|own| own.set.as_mut()) {
+            if let Some(set) = query.confirmed.as_mut().and_then(|confirmed| confirmed.set.as_mut())
+            {
                 let result = self.overlay.get_result(id).unwrap_or_else(|| NO_ROWS.clone());
                 // The time keeps the revisions of different openings apart, and is exact in JavaScript.
                 self.last_revision = self.last_revision.max(self.now.unix_ms * 1000);
@@ -42,9 +43,9 @@ impl Queries {
         for (&id, query) in &mut self.by_id {
             let is_shown = !query.shows_earlier_version();
             let derived = query.derived.as_mut().filter(|_| is_shown);
-            changes.extend(
-                derived.and_then(|own| Some((id, own.take_changed_retained_rows(&self.overlay)?))),
-            );
+            changes.extend(derived.and_then(|derived| {
+                Some((id, derived.take_changed_retained_rows(&self.overlay)?))
+            }));
         }
         // A membership's rows belong to its own record, also while the query shows an earlier version.
         let own_changes = own_changes.into_iter().map(|change| (change, true));
@@ -86,11 +87,12 @@ impl Queries {
         record_id: Option<RecordId>,
     ) -> Result<(Vec<u8>, Option<ShownWrites>), Error> {
         let (rows, retained_id) = self.store.load_retained_rows(key, record_id)?;
-        let shown = log.queue.load_shown_writes(key, log.get_last_id())?.map(|own| ShownWrites {
-            last_id: own.last_id.max(retained_id),
-            retained_id: own.retained_id.max(retained_id),
-            ..own
-        });
+        let shown =
+            log.queue.load_shown_writes(key, log.get_last_id())?.map(|shown_write| ShownWrites {
+                last_id: shown_write.last_id.max(retained_id),
+                retained_id: shown_write.retained_id.max(retained_id),
+                ..shown_write
+            });
         Ok((rows, shown))
     }
 
@@ -102,7 +104,7 @@ impl Queries {
             .drain(..)
             .try_for_each(|key| log.queue.save_shown_id(&key, Some(last_id)))?;
         for query in self.by_id.values_mut().filter(|query| !query.is_stored_as_open) {
-            let has_derived_rows = query.derived.iter().any(|own| own.rows.0.is_some());
+            let has_derived_rows = query.derived.iter().any(|item| item.rows.0.is_some());
             if query.confirmed.is_some() || has_derived_rows || query.earlier_id.is_some() {
                 query.is_stored_as_open = true;
                 log.queue.save_shown_id(&query.key, None)?;

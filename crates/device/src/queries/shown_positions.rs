@@ -16,7 +16,7 @@ const CLOSED_RESULT_COUNT_MAX: usize = 4;
 /// Whether `value` or an element of it meets `predicate`.
 fn has_scalar(value: &Value, predicate: &impl Fn(&Value) -> bool) -> bool {
     match value {
-        Value::Array(elements) => elements.iter().any(|own| has_scalar(own, predicate)),
+        Value::Array(elements) => elements.iter().any(|element| has_scalar(element, predicate)),
         _ => predicate(value),
     }
 }
@@ -61,7 +61,7 @@ impl Queries {
     /// Whether the rows that `query` shows are those of a re-executed plan.
     fn is_reexecuted(&self, query: &crate::query::Query) -> bool {
         let confirmed = self.get_source(query).confirmed.as_ref();
-        confirmed.is_some_and(|own| own.binding.plan.reexecution.is_some())
+        confirmed.is_some_and(|confirmed| confirmed.binding.plan.reexecution.is_some())
     }
 
     pub(super) fn record_closed_result(&mut self, id: QueryId, result: Arc<QueryResult>) {
@@ -74,14 +74,15 @@ impl Queries {
 
     /// The newest position, unless an open or lately closed result of another epoch has an argument.
     pub fn find_shown_position(&self, mutation: &Mutation) -> Option<Position> {
-        let newest = self.store.load_newest_checkpoint().ok().map(|own| own.position);
-        let is_older = |position: Position| Some(position.epoch) != newest.map(|own| own.epoch);
+        let newest = self.store.load_newest_checkpoint().ok().map(|checkpoint| checkpoint.position);
+        let is_older =
+            |position: Position| Some(position.epoch) != newest.map(|newest| newest.epoch);
         let is_argument = |shown: &Value| {
             (mutation.plan.parameters.iter().zip(&mutation.parameters)).any(|(parameter, value)| {
-                !parameter.is_claim && has_scalar(value, &|own| may_come_from(own, shown))
+                !parameter.is_claim && has_scalar(value, &|item| may_come_from(item, shown))
             })
         };
-        let has_argument = |row: &[Value]| row.iter().any(|own| has_scalar(own, &is_argument));
+        let has_argument = |row: &[Value]| row.iter().any(|item| has_scalar(item, &is_argument));
         let older = self.iter_shown_results().filter_map(|(result, position)| {
             // The application may have read the pages of a large set that `rows` omits.
             (is_older(position)
@@ -89,7 +90,7 @@ impl Queries {
                     || result.rows.iter_rows().any(|row| has_argument(row.get_values()))))
             .then_some(position)
         });
-        older.max_by_key(|own| (own.epoch, own.lsn)).or(newest)
+        older.max_by_key(|item| (item.epoch, item.lsn)).or(newest)
     }
 
     /// The LSN of the oldest open or lately closed result, which is at most that of `shown`. It is 0 if
@@ -102,8 +103,8 @@ impl Queries {
             return 0;
         }
         let positions = self.iter_shown_results().map(|(_, position)| position);
-        let lsns = positions.filter(|own| own.epoch <= shown.epoch);
-        lsns.map(|own| if own.epoch == shown.epoch { own.lsn } else { 0 }).fold(shown.lsn, u64::min)
+        let lsns = positions.filter(|position| position.epoch <= shown.epoch);
+        lsns.map(|lsn| if lsn.epoch == shown.epoch { lsn.lsn } else { 0 }).fold(shown.lsn, u64::min)
     }
 
     /// The open and lately closed results, with their positions.
@@ -112,7 +113,10 @@ impl Queries {
         let open = self.by_id.values().filter_map(|query| {
             let (result, confirmed) =
                 (query.shown.as_ref()?, self.get_source(query).confirmed.as_ref());
-            Some((result, confirmed.map(|own| own.checkpoint.position).or(result.position)))
+            Some((
+                result,
+                confirmed.map(|confirmed| confirmed.checkpoint.position).or(result.position),
+            ))
         });
         let closed = self.closed_results.iter().filter(|(key, _)| {
             self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())

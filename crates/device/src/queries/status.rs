@@ -35,7 +35,9 @@ impl Queries {
             Some(_) if version.confirmed.is_none() && !version.has_computed_rows() => {
                 QueryStatus::Loading
             }
-            Some(own) => QueryStatus::Stale { confirmed_at_ms: own.checkpoint.confirmed_at_ms },
+            Some(confirmed) => {
+                QueryStatus::Stale { confirmed_at_ms: confirmed.checkpoint.confirmed_at_ms }
+            }
         }
     }
 
@@ -145,8 +147,8 @@ impl Queries {
     pub fn list_status_deadlines(&self) -> Vec<(QueryId, Duration)> {
         let is_paused = self.connection.as_ref().is_some_and(|connection| connection.is_paused);
         (self.by_id.iter())
-            .filter(|(_, own)| {
-                own.get_status(is_paused, self.now.monotonic) == QueryStatus::Current
+            .filter(|(_, item)| {
+                item.get_status(is_paused, self.now.monotonic) == QueryStatus::Current
             })
             .filter_map(|(&id, query)| Some((id, query.current_until?)))
             .collect()

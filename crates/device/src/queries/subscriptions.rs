@@ -132,21 +132,21 @@ impl Queries {
     /// `error`, which it would have if it had stayed open, and its rows follow the writes and verdicts.
     fn keeps_stored_rows(&self, query: &Query, error: &Error) -> bool {
         let has_shown_version = || {
-            let definition_id = self.definitions.get(&query.name).map(|own| own.0);
+            let definition_id = self.definitions.get(&query.name).map(|definition| definition.0);
             let versions =
                 self.store.load_earlier_definitions((&query.name, &query.key), definition_id);
-            versions.is_ok_and(|own| own.iter().any(|(_, was_shown)| *was_shown))
+            versions.is_ok_and(|versions| versions.iter().any(|(_, was_shown)| *was_shown))
         };
         matches!(error, Error::InvalidArguments { .. } | Error::UnknownQuery(_))
-            && (self.store.load_query(&query.key, None).is_ok_and(|own| own.is_some())
+            && (self.store.load_query(&query.key, None).is_ok_and(|query| query.is_some())
                 || has_shown_version())
     }
 
     /// Loads the stored membership of `query`.
     pub(super) fn add_query(&mut self, log: &mut WriteLog, query: Query) -> Result<QueryId, Error> {
         // A query that is loaded as evidence keeps its membership, so no other one is decided again.
-        let evidence = self.evidence.get(&query.key);
-        let id = evidence.map(|own| own.id).unwrap_or_else(|| self.create_query_id());
+        let evidence = self.closed_memberships.get(&query.key);
+        let id = evidence.map(|evidence| evidence.id).unwrap_or_else(|| self.create_query_id());
         self.is_evidence_outdated = true;
         self.ids_by_key.insert(query.key.clone(), id);
         self.by_id.insert(id, query);
@@ -190,7 +190,7 @@ impl Queries {
             self.by_id.remove(&id);
             self.is_evidence_outdated = true;
             self.ids_by_key.remove(&key);
-            self.ids_by_alias.retain(|_, own| *own != id);
+            self.ids_by_alias.retain(|_, candidate| *candidate != id);
         }
     }
 
@@ -233,7 +233,7 @@ impl Queries {
 
     fn bind_query(&mut self, log: &mut WriteLog, id: QueryId) {
         // A parent may have been removed with its last derived query's earlier binding.
-        let Some(query) = self.by_id.get(&id).filter(|own| own.is_used()) else { return };
+        let Some(query) = self.by_id.get(&id).filter(|item| item.is_used()) else { return };
         let (target, error) = self
             .create_binding(query)
             .map_or_else(|error| (None, Some(error.to_string())), |target| (target, None));

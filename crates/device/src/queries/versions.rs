@@ -22,7 +22,9 @@ impl Queries {
     pub(super) fn define_versions(&mut self) {
         let definitions = self.catalog.iter().flat_map(Definition::list_definitions);
         self.definitions = definitions
-            .map(|own| (own.get_name().clone(), (own.compute_id(), Arc::new(own))))
+            .map(|definition| {
+                (definition.get_name().clone(), (definition.compute_id(), Arc::new(definition)))
+            })
             .collect();
         self.has_unsaved_definitions = true;
         // The next membership is stored only together with them.
@@ -38,7 +40,7 @@ impl Queries {
         };
         let names = catalog.queries.iter().map(|plan| plan.get_definition_name());
         let names =
-            Vec::from_iter(names.chain(catalog.composed_queries.iter().map(|own| &*own.name)));
+            Vec::from_iter(names.chain(catalog.composed_queries.iter().map(|query| &*query.name)));
         self.store.save_definitions(self.definitions.values(), &names)
     }
 
@@ -51,8 +53,9 @@ impl Queries {
     /// definition that it shows, or the claims have widened, that becomes its earlier version.
     /// Returns the inputs to release.
     pub(super) fn keep_shown_version(&mut self, id: QueryId) -> Vec<QueryId> {
-        let definition_id = self.definitions.get(&self.by_id[&id].name).map(|own| own.0);
-        let is_widened = self.by_id[&id].derived.iter().any(|own| self.can_show(&own.binding));
+        let definition_id =
+            self.definitions.get(&self.by_id[&id].name).map(|definition| definition.0);
+        let is_widened = self.by_id[&id].derived.iter().any(|item| self.can_show(&item.binding));
         let query = self.get_query(id);
         let is_replaced =
             std::mem::replace(&mut query.definition_id, definition_id) != definition_id;
@@ -68,7 +71,7 @@ impl Queries {
         earlier
             .derived
             .iter_mut()
-            .for_each(|own| own.accepts_missing_columns = !own.has_every_column);
+            .for_each(|item| item.accepts_missing_columns = !item.has_every_column);
         let input_ids = earlier.list_input_ids();
         input_ids.iter().for_each(|&input_id| self.get_query(input_id).reader_count += 1);
         self.insert_earlier_version(id, earlier);
@@ -83,7 +86,11 @@ impl Queries {
     }
 
     pub(super) fn release_earlier_version(&mut self, id: QueryId) {
-        let earlier = self.get_query(id).earlier_id.take().and_then(|own| self.by_id.remove(&own));
+        let earlier = self
+            .get_query(id)
+            .earlier_id
+            .take()
+            .and_then(|earlier_id| self.by_id.remove(&earlier_id));
         self.release_readers(earlier.iter().flat_map(Query::list_input_ids).collect());
     }
 
@@ -120,7 +127,7 @@ impl Queries {
 
     fn switch_version(&mut self, log: &mut WriteLog, id: QueryId) -> Result<bool, Error> {
         let mut has_changed = false;
-        if self.by_id[&id].earlier_id.is_some_and(|own| !self.has_inputs(own))
+        if self.by_id[&id].earlier_id.is_some_and(|earlier_id| !self.has_inputs(earlier_id))
             && (!self.is_current_version_ready(id) || self.delay_switch(log, id))
         {
             self.release_earlier_version(id);
@@ -152,11 +159,11 @@ impl Queries {
     /// memberships, and the queries that have the memberships of the current version.
     fn export_written_rows(&self, id: QueryId) -> (Vec<InheritedRows>, Vec<QueryId>) {
         let query = &self.by_id[&id];
-        let earlier = query.earlier_id.map(|own| &self.by_id[&own]);
+        let earlier = query.earlier_id.map(|earlier_id| &self.by_id[&earlier_id]);
         let source_ids = earlier.map_or(vec![id], Query::list_input_ids);
         let target_ids = if query.is_computed() { query.list_input_ids() } else { vec![id] };
         let export_rows = |&source_id: &QueryId| {
-            let derived = earlier.and_then(|own| own.derived.as_ref()?.find_evaluator());
+            let derived = earlier.and_then(|earlier| earlier.derived.as_ref()?.find_evaluator());
             let mut rows = self.overlay.export_shown_rows(source_id, derived)?;
             rows.needs_implication = source_ids.len() > 1 || target_ids.len() > 1;
             Some(rows)
@@ -172,7 +179,7 @@ impl Queries {
         for rows in &sources {
             for &target_id in &target_ids {
                 let derived =
-                    self.by_id.get_mut(&id).and_then(|own| own.derived.as_mut()?.get_evaluator());
+                    self.by_id.get_mut(&id).and_then(|item| item.derived.as_mut()?.get_evaluator());
                 self.overlay.import_shown_rows(target_id, derived, rows);
             }
         }
@@ -195,7 +202,7 @@ impl Queries {
         let versions = [query, self.get_shown_version(query)];
         let source_ids = versions.into_iter().flat_map(Query::list_input_ids).chain([id]);
         let decided_id = log.get_verdicts().decided_id;
-        if source_ids.into_iter().any(|own| self.has_hashed_write(own, decided_id)) {
+        if source_ids.into_iter().any(|source_id| self.has_hashed_write(source_id, decided_id)) {
             return true;
         }
         if log.get_blocked_write().is_some() && self.can_inherit_written_rows(id) {
@@ -203,12 +210,13 @@ impl Queries {
         }
         let is_composed =
             query.composed.is_some() || self.get_shown_version(query).composed.is_some();
-        let derived_rows = query.derived.as_ref().map(|own| own.rows.clone());
-        let next_rows = (derived_rows.or(query.composed.as_ref().map(|own| own.rows.clone())))
-            .unwrap_or_else(|| self.get_membership_rows(id));
+        let derived_rows = query.derived.as_ref().map(|derived| derived.rows.clone());
+        let next_rows = (derived_rows
+            .or(query.composed.as_ref().map(|composed| composed.rows.clone())))
+        .unwrap_or_else(|| self.get_membership_rows(id));
         let rows = self.get_rows(id);
         let [written, next_written] = [&rows, &next_rows]
-            .map(|own| Vec::from_iter(own.iter_rows().filter(|row| row.has_pending_writes())));
+            .map(|item| Vec::from_iter(item.iter_rows().filter(|row| row.has_pending_writes())));
         let lacks_key = || {
             let keys = HashSet::from_iter(next_rows.iter_rows().map(|row| row.get_key()));
             written.iter().any(|row| !keys.contains(row.get_key()))
@@ -226,11 +234,12 @@ impl Queries {
         if !query.is_computed() {
             return query.confirmed.is_some();
         }
-        let get_ordinal =
-            |source: &Query| source.confirmed.as_ref().map(|own| own.checkpoint.ordinal);
+        let get_ordinal = |source: &Query| {
+            source.confirmed.as_ref().map(|confirmed| confirmed.checkpoint.ordinal)
+        };
         let input = self.get_current_source(query);
         query.has_computed_rows()
-            && query.derived.as_ref().is_none_or(|own| own.has_every_column)
+            && query.derived.as_ref().is_none_or(|derived| derived.has_every_column)
             && (input.is_current || get_ordinal(input) >= get_ordinal(self.get_source(query)))
     }
 
@@ -242,7 +251,7 @@ impl Queries {
         query.is_version_stored = true;
         if has_switched && query.is_computed() {
             query.is_hidden = false;
-            query.derived.iter_mut().for_each(|own| own.retained_rows.clear());
+            query.derived.iter_mut().for_each(|item| item.retained_rows.clear());
             self.clear_membership(id);
         }
         let query = &self.by_id[&id];
@@ -261,7 +270,8 @@ impl Queries {
         }
         let parent = self.get_current_source(query).confirmed.as_ref();
         let plan = parent.map(|confirmed| confirmed.binding.plan.clone());
-        plan.zip(self.get_query(id).derived.as_mut()).is_some_and(|(plan, own)| own.can_read(&plan))
+        plan.zip(self.get_query(id).derived.as_mut())
+            .is_some_and(|(plan, item)| item.can_read(&plan))
     }
 
     /// Returns whether the store has an earlier version with its inputs.
@@ -327,8 +337,13 @@ impl Queries {
                     self.get_clock(),
                 )
                 .ok();
-                earlier.derived = binding.map(|own| {
-                    Box::new(self.load_derived(log, &earlier, own, (input_ids[0], parent.clone())))
+                earlier.derived = binding.map(|binding| {
+                    Box::new(self.load_derived(
+                        log,
+                        &earlier,
+                        binding,
+                        (input_ids[0], parent.clone()),
+                    ))
                 });
             }
             Definition::Composed { plan, .. } => {
@@ -345,12 +360,12 @@ impl Queries {
         // If a successor of its parent lacks a column, the store may still have the parent itself.
         if let Some(derived) = &mut earlier.derived {
             let parent = self.by_id[&derived.parent_id].confirmed.as_ref();
-            derived.accepts_missing_columns = parent.is_some_and(|own| {
-                derived.get_compatibility(&own.binding.plan) == Compatibility::Partial
+            derived.accepts_missing_columns = parent.is_some_and(|parent| {
+                derived.get_compatibility(&parent.binding.plan) == Compatibility::Partial
             });
         }
         self.get_query(id).has_hidden_version |=
-            was_shown && input_ids.iter().any(|own| self.by_id[own].is_hidden);
+            was_shown && input_ids.iter().any(|input_id| self.by_id[input_id].is_hidden);
         if !earlier.is_computed() {
             self.release_readers(input_ids);
             return result.map(|()| false);
@@ -361,7 +376,7 @@ impl Queries {
             return Ok(false);
         }
         // A result that is on the screen must not be `loading` in between.
-        let is_shown = self.by_id[&id].shown.as_ref().is_some_and(|own| own.position.is_some());
+        let is_shown = self.by_id[&id].shown.as_ref().is_some_and(|shown| shown.position.is_some());
         let page_count_max = if is_shown { usize::MAX } else { IMMEDIATE_PAGE_COUNT };
         self.advance_scan_at_once(log, earlier_id, page_count_max);
         Ok(true)

@@ -77,7 +77,8 @@ impl Queries {
         self.update_evidence(log);
         self.overlay.set_time(self.now.unix_ms);
         let open = self.by_id.values().filter_map(|query| query.confirmed.as_ref());
-        let memberships = open.chain(self.evidence.values().map(|evidence| &evidence.confirmed));
+        let memberships =
+            open.chain(self.closed_memberships.values().map(|evidence| &evidence.confirmed));
         let sets = memberships.filter_map(|confirmed| confirmed.set.as_ref()).collect();
         let lookup = SetLookup {
             store: &self.store,
@@ -88,7 +89,11 @@ impl Queries {
         let images = self.overlay.prepare_mutation(mutation, &lookup)?;
         let read_keys = lookup.read_keys.into_inner();
         let loaded = self.load_set_entries(|_, table| {
-            read_keys.iter().filter(|own| own.0 == *table).map(|(_, key)| key.clone()).collect()
+            read_keys
+                .iter()
+                .filter(|read_key| read_key.0 == *table)
+                .map(|(_, key)| key.clone())
+                .collect()
         });
         // A row that could not be read is only unknown to the overlay, so the write stands.
         loaded.unwrap_or_else(|error| self.recover_set(log, None, error));
@@ -99,18 +104,19 @@ impl Queries {
     pub fn show_write(&mut self, mutation: Mutation, images: &MutationImages) {
         self.overlay.add_mutation(mutation, images, false);
         // A closed set can have targets that the mutation has not stored.
-        self.is_evidence_outdated |= self.evidence.values().any(|own| own.confirmed.set.is_some());
+        self.is_evidence_outdated |=
+            self.closed_memberships.values().any(|item| item.confirmed.set.is_some());
     }
 
     /// Removes a write from every query. `empty` is what the write log has in its place.
     pub fn undo_write(&mut self, empty: Mutation) {
         self.overlay.undo_mutation(empty);
         let derived = self.by_id.values_mut().filter_map(|query| query.derived.as_mut());
-        derived.for_each(|own| own.restart_evaluation());
+        derived.for_each(|item| item.restart_evaluation());
     }
 
     fn record_written_tables(&mut self, mutation: &Mutation) {
-        for table in mutation.plan.statements.iter().filter_map(|own| own.get_table()) {
+        for table in mutation.plan.statements.iter().filter_map(|statement| statement.get_table()) {
             let last_id = self.last_write_ids.entry(table.name.clone());
             let last_id = last_id.or_default();
             *last_id = mutation.id.max(*last_id);
@@ -123,8 +129,9 @@ impl Queries {
         list_keys: impl Fn(&muster_overlay::Overlay, &QualifiedName) -> Vec<Vec<u8>>,
     ) -> Result<(), SetError> {
         let open =
-            self.by_id.iter_mut().filter_map(|(&id, own)| Some((id, own.confirmed.as_mut()?)));
-        let closed = self.evidence.values_mut().map(|own| (own.id, &mut own.confirmed));
+            self.by_id.iter_mut().filter_map(|(&id, item)| Some((id, item.confirmed.as_mut()?)));
+        let closed =
+            self.closed_memberships.values_mut().map(|item| (item.id, &mut item.confirmed));
         for (id, confirmed) in open.chain(closed) {
             let Some(set) = &mut confirmed.set else { continue };
             let keys = list_keys(&self.overlay, set.get_table_name());
@@ -142,22 +149,27 @@ impl Queries {
     pub(super) fn load_set_targets(&mut self, is_open: bool) -> Result<(), (QueryId, SetError)> {
         let mut changed_id = None;
         let open =
-            self.by_id.iter_mut().filter_map(|(&id, own)| Some((id, own.confirmed.as_mut()?)));
-        let closed = self.evidence.values_mut().map(|own| (own.id, &mut own.confirmed));
+            self.by_id.iter_mut().filter_map(|(&id, item)| Some((id, item.confirmed.as_mut()?)));
+        let closed =
+            self.closed_memberships.values_mut().map(|item| (item.id, &mut item.confirmed));
         for (id, confirmed) in open.filter(|_| is_open).chain(closed.filter(|_| !is_open)) {
             let Some(set) = &mut confirmed.set else { continue };
-            let keys =
-                set.find_new_targets(&self.store, &self.overlay, id).map_err(|own| (id, own))?;
+            let keys = set
+                .find_new_targets(&self.store, &self.overlay, id)
+                .map_err(|error| (id, error))?;
             if !keys.is_empty() {
-                let entries =
-                    set.load_entries(&self.store, keys.clone(), None).map_err(|own| (id, own))?;
-                self.overlay.add_targets(id, &keys, &entries).map_err(|own| (id, own.into()))?;
+                let entries = set
+                    .load_entries(&self.store, keys.clone(), None)
+                    .map_err(|error| (id, error))?;
+                self.overlay
+                    .add_targets(id, &keys, &entries)
+                    .map_err(|error| (id, error.into()))?;
                 changed_id = Some(id);
             }
         }
         let Some(id) = changed_id else { return Ok(()) };
         self.load_set_entries(|overlay, table| overlay.list_written_keys(table, MutationId::MAX))
-            .map_err(|own| (id, own))
+            .map_err(|error| (id, error))
     }
 
     /// Gives the overlay the mutations that a membership with this watermark needs.
@@ -221,7 +233,7 @@ impl Queries {
 
     /// Releases the mutations that every query's membership reflects.
     pub(super) fn prune_log(&mut self, log: &WriteLog) {
-        self.is_evidence_outdated |= !self.evidence.is_empty();
+        self.is_evidence_outdated |= !self.closed_memberships.is_empty();
         let decided_id = log.get_verdicts().decided_id;
         self.log_start = self.log_start.max(self.overlay.prune_log(Some(decided_id)));
     }
@@ -237,8 +249,10 @@ impl Queries {
     pub fn retire_without_checkpoint(&mut self, watermark: MutationId) {
         use muster_overlay::{EntriesChange, QueryUpdate};
         if self.faults.retire_on_ack {
-            let lists =
-                self.by_id.iter().filter(|(_, own)| own.confirmed.is_some() && !own.is_rebinding());
+            let lists = self
+                .by_id
+                .iter()
+                .filter(|(_, item)| item.confirmed.is_some() && !item.is_rebinding());
             let updates =
                 lists.map(|(&query, _)| QueryUpdate { query, change: EntriesChange::Unchanged });
             let _ = self.advance_overlay(

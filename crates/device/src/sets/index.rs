@@ -168,8 +168,9 @@ impl Lookup {
             (_, Some((IndexedField::Text(index), Value::Text(pattern)))) => {
                 // A libc collation maps İ to a plain i, whereas the terms keep its dot.
                 let is_libc = matches!(expr.get_collation(), Some(Collation::Other { .. }));
-                let runs =
-                    pattern.split(|own| "%_\\".contains(own) || (is_libc && "iIİ".contains(own)));
+                let runs = pattern.split(|character| {
+                    "%_\\".contains(character) || (is_libc && "iIİ".contains(character))
+                });
                 Self::All(
                     runs.filter(|run| !run.is_empty())
                         .map(|run| Self::Contains(index, fold_text(run)))

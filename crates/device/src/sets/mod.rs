@@ -4,10 +4,10 @@
 //! [`WorkingSet`]; a confirmation makes it the [`ShownSet`]. Every operation here reads or writes a
 //! bounded number of pages, so that the caller can interleave lists and writes.
 
+#[cfg(feature = "simulator")]
+mod digest_only;
 mod editor;
 mod index;
-#[cfg(feature = "simulator")]
-mod light;
 mod order;
 mod page;
 mod paging;
@@ -19,9 +19,9 @@ mod targets;
 mod working;
 mod written;
 
-pub(crate) use index::*;
 #[cfg(feature = "simulator")]
-pub use light::LightSets;
+pub use digest_only::DigestOnlySets;
+pub(crate) use index::*;
 pub(crate) use page::*;
 pub(crate) use scan::*;
 pub(crate) use segment::*;

@@ -103,7 +103,7 @@ impl ShownSet {
         used_rows: &mut RowCache,
     ) -> Result<Arc<[Arc<Row>]>, SetError> {
         let decode =
-            || store.read_page(page)?.iter().map(|own| self.format.decode_row(own)).collect();
+            || store.read_page(page)?.iter().map(|item| self.format.decode_row(item)).collect();
         let rows: Arc<[_]> = known_rows.pages.get(&page.digest).cloned().map_or_else(decode, Ok)?;
         used_rows.pages.insert(page.digest, rows.clone());
         Ok(rows)
@@ -120,9 +120,10 @@ impl ShownSet {
         let Some((page, _)) = self.find_page(key) else { return Ok(None) };
         let row = match known_rows.rows.get(sort_key).filter(|(id, _)| *id == page.id) {
             Some((_, row)) => Some(row.clone()),
-            None => {
-                self.read_entry(store, key)?.map(|own| self.format.decode_row(&own)).transpose()?
-            }
+            None => self
+                .read_entry(store, key)?
+                .map(|entry| self.format.decode_row(&entry))
+                .transpose()?,
         };
         let row = row.filter(|row| row.get_sort_key() == sort_key);
         used_rows.rows.extend(row.clone().map(|row| (sort_key.to_vec(), (page.id, row))));

@@ -30,7 +30,7 @@ pub(super) struct Reconciliation {
     unsent: Vec<ChunkRequest>,
     progress: DownloadProgress,
     #[cfg(feature = "simulator")]
-    pub light_role: Option<super::light::Role>,
+    pub light_role: Option<super::digest_only::Role>,
 }
 
 /// How the stored entries in a chunk's range relate to the chunk.

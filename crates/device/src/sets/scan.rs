@@ -192,7 +192,8 @@ impl Scan {
             self.has_undecidable_row |= truth == Truth::Unknown;
             if truth != Truth::NotTrue && self.error.is_none() {
                 let error = self.query.find_error(&row, projected.as_deref());
-                self.error = error.filter(|own| own.affects_other_rows).map(|own| own.error);
+                self.error =
+                    error.filter(|error| error.affects_other_rows).map(|error| error.error);
             }
             matches.extend(projected.map(|projected| (row, projected)));
         }

@@ -53,14 +53,14 @@ impl ShownSet {
             for entry in store.read_page(page).unwrap_or_default() {
                 let target = search.find_target_key(overlay, &entry)?;
                 if let Some((first_id, key)) =
-                    target.filter(|own| !self.searched.skipped_ids.contains(&own.0))
+                    target.filter(|target| !self.searched.skipped_ids.contains(&target.0))
                 {
                     keys.entry(first_id).or_default().push(key);
                     key_count += 1;
                 }
             }
             while key_count > TARGET_COUNT_MAX
-                && let Some(last) = keys.last_entry().filter(|own| *own.key() > 0)
+                && let Some(last) = keys.last_entry().filter(|item| *item.key() > 0)
             {
                 self.searched.skipped_ids.insert(*last.key());
                 key_count -= last.remove().len();

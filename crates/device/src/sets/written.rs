@@ -17,7 +17,8 @@ impl WrittenRows {
     /// then each row that enters it (`true`). `previous.stored` is a subset of `self.stored`.
     pub fn visit_changes(&self, previous: &Self, mut visitor: impl FnMut(&Arc<Row>, bool)) {
         let shown = Vec::from_iter(RowList::iter_differences(&previous.shown, &self.shown));
-        let hidden = RowList::iter_differences(&previous.stored, &self.stored).map(|own| own.new);
+        let hidden = RowList::iter_differences(&previous.stored, &self.stored)
+            .map(|difference| difference.new);
         let removed = hidden.chain(shown.iter().map(|difference| difference.old));
         removed.flatten().for_each(|(_, row)| visitor(row, false));
         shown

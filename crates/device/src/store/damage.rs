@@ -100,7 +100,7 @@ impl Queue {
         let transaction = self.connection.transaction()?;
         let hash_report = |row: &rusqlite::Row| {
             let hash_texts =
-                |index| read_verified_texts(row, index).map_or(0, |own| hash_values(&own));
+                |index| read_verified_texts(row, index).map_or(0, |texts| hash_values(&texts));
             Ok([hash_texts(0), hash_texts(3), row.get(6)?])
         };
         let sql = "SELECT name, arguments, NULL, code, reason, NULL, mutation_id FROM rejections
@@ -129,7 +129,7 @@ impl Queue {
             let calls: Vec<_> = call_ids.into_iter().map(find_plan).collect::<Option<_>>()?;
             MutationPlan::create_transaction(&calls).ok().map(Into::into)
         };
-        let damaged_ids = plans.into_iter().filter(|own| own.1).map(|(id, _)| DefinitionId(id));
+        let damaged_ids = plans.into_iter().filter(|plan| plan.1).map(|(id, _)| DefinitionId(id));
         for plan in damaged_ids.filter_map(|id| find_plan(id).or_else(|| compose_plan(id))) {
             let (sql, json) =
                 ("UPDATE plans SET json = ?, checksum = ? WHERE id = ?", encode_json(&plan));

@@ -26,13 +26,13 @@ pub(crate) struct RecentTokens(VecDeque<(String, String)>);
 impl RecentTokens {
     pub fn add_token(&mut self, claims: &JsonObject, token: &str) {
         let claims = encode_json(claims);
-        self.0.retain(|(own, _)| *own != claims);
+        self.0.retain(|(candidate, _)| *candidate != claims);
         self.0.truncate(TOKEN_COUNT_MAX - 1);
         self.0.push_front((claims, token.to_owned()));
     }
 
     pub fn find_token(&self, claims: &str) -> Option<String> {
-        self.0.iter().find(|(own, _)| own == claims).map(|(_, token)| token.clone())
+        self.0.iter().find(|(candidate, _)| candidate == claims).map(|(_, token)| token.clone())
     }
 }
 
@@ -53,7 +53,7 @@ impl Queue {
             if first_id > last_id {
                 break;
             }
-            ranges.extend(claims.map(|own| (first_id..=through_id.min(last_id), own)));
+            ranges.extend(claims.map(|claim| (first_id..=through_id.min(last_id), claim)));
             first_id = through_id + 1;
         }
         Ok(ranges)

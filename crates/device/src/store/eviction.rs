@@ -149,7 +149,7 @@ impl ConfirmedStore {
         )?;
         let downloads = statement.query_and_then([], |row| {
             let (key, plan_id, parameters): (_, _, Option<Vec<u8>>) = row.try_into()?;
-            let parameters = parameters.and_then(|own| decode_row(&own).ok());
+            let parameters = parameters.and_then(|parameters| decode_row(&parameters).ok());
             Ok(Download { key, plan_id: DefinitionId(plan_id), parameters })
         })?;
         downloads.collect()

@@ -65,7 +65,7 @@ pub fn delete_encrypted_store(
             let attachments =
                 AttachmentStore::open_existing(&append_suffix(store_path, ATTACHMENTS_SUFFIX))?;
             if let Some((upload_count @ 1.., _)) =
-                attachments.map(|own| own.measure_unsent_files()).transpose()?
+                attachments.map(|attachment| attachment.measure_unsent_files()).transpose()?
             {
                 return Err(Error::StoreHasUploads { upload_count });
             }

@@ -429,12 +429,12 @@ pub(super) fn read_mutations(
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => entry.insert(load_plan(connection, plan_id)?).clone(),
         };
-        let parameters = read_verified_bytes(row, 2).and_then(|own| decode_row(own).ok());
+        let parameters = read_verified_bytes(row, 2).and_then(|bytes| decode_row(bytes).ok());
         let is_damaged = parameters.is_none();
         let parameters = parameters.unwrap_or_else(|| vec![Value::Unknown; plan.parameters.len()]);
         // A write needs no images, as after an erasure.
         let images = (read_verified_bytes(row, 4).filter(|_| !is_damaged))
-            .and_then(|own| MutationImages::from_bytes(own).ok())
+            .and_then(|bytes| MutationImages::from_bytes(bytes).ok())
             .unwrap_or_else(|| MutationImages::create_empty(base_id));
         let mutation = Mutation { id, plan, parameters };
         Ok(StoredMutation { mutation, images, is_rejected, is_damaged, base_id })

@@ -73,7 +73,8 @@ impl Queue {
         if let Some(id) = records.revised_id {
             execute("UPDATE mutations SET base_id = ?1 - 1 WHERE base_id >= ?1", params![id])?;
         }
-        for id in records.reports.iter().map(|own| &own.mutation_id).chain(&records.lost_ids) {
+        for id in records.reports.iter().map(|report| &report.mutation_id).chain(&records.lost_ids)
+        {
             set_reported(&transaction, *id, true)?;
         }
         for report in &records.reports {
@@ -84,7 +85,7 @@ impl Queue {
                 params![mutation_id],
             )?;
             let arguments = Some(encode_json(arguments))
-                .filter(|own| own.len() <= COPIED_ARGUMENTS_SIZE_MAX)
+                .filter(|item| item.len() <= COPIED_ARGUMENTS_SIZE_MAX)
                 .unwrap_or_default();
             execute(
                 "INSERT OR IGNORE INTO rejections VALUES (?, ?, ?, ?, ?, ?, ?, 1, ?, ?, NULL, NULL)",
@@ -250,8 +251,12 @@ impl Queue {
     /// The name and the arguments of a stored mutation, and whether those are damaged.
     fn load_call(&self, id: MutationId) -> Result<Option<(Name, JsonObject, bool)>, Error> {
         let stored = read_mutations(&self.connection, &mut self.plans.clone(), id..=id)?.pop();
-        Ok(stored.map(|own| {
-            (own.mutation.plan.name.clone(), format_arguments(&own.mutation), own.is_damaged)
+        Ok(stored.map(|stored| {
+            (
+                stored.mutation.plan.name.clone(),
+                format_arguments(&stored.mutation),
+                stored.is_damaged,
+            )
         }))
     }
 
@@ -263,8 +268,9 @@ impl Queue {
     ) -> Result<(), Error> {
         let ids = self.load_ids("SELECT mutation_id FROM rejections WHERE arguments = ''")?;
         for id in ids.into_iter().filter(|id| *id <= through_id) {
-            let stored = self.load_mutations(id..=id)?.pop().filter(|own| !own.is_damaged);
-            let Some(mutation) = stored.map(|own| own.mutation) else { continue };
+            let stored =
+                self.load_mutations(id..=id)?.pop().filter(|mutation| !mutation.is_damaged);
+            let Some(mutation) = stored.map(|stored| stored.mutation) else { continue };
             let (name, (arguments, parameters)) =
                 (&mutation.plan.name, encode_arguments(&mutation));
             let transaction = self.connection.transaction()?;
@@ -302,8 +308,8 @@ fn encode_arguments(mutation: &Mutation) -> (String, Option<Vec<u8>>) {
         return (encode_json(&format_arguments(mutation)), None);
     }
     let pairs = mutation.plan.parameters.iter().zip(&mutation.parameters);
-    let (columns, values): (Vec<_>, Vec<_>) = (pairs.filter(|(own, _)| !own.is_claim))
-        .map(|(own, value)| ((&own.name, &own.value_type), value.clone()))
+    let (columns, values): (Vec<_>, Vec<_>) = (pairs.filter(|(item, _)| !item.is_claim))
+        .map(|(item, value)| ((&item.name, &item.value_type), value.clone()))
         .unzip();
     (encode_json(&columns), Some(encode_row(&values)))
 }

@@ -94,7 +94,7 @@ impl ConfirmedStore {
         let page_count: u64 =
             self.connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
         let size = page_count * PAGE_SIZE;
-        let base_size = base_size.insert(base_size.map_or(size, |own| own.min(size)));
+        let base_size = base_size.insert(base_size.map_or(size, |base_size| base_size.min(size)));
         if size >= *base_size + SHORT_WAL_SIZE {
             *base_size = size;
             self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;

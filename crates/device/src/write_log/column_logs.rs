@@ -103,11 +103,11 @@ impl ColumnLog {
     /// The existing rows that mutation `id` writes, if the server may have to compare them with those of a guard.
     pub fn iter_compared_rows(&self, id: MutationId) -> impl Iterator<Item = &RowSelector> {
         let writers = if self.has_keyless_reader { &self.writers[..] } else { &[] };
-        let writers = writers[writers.partition_point(|own| own.id < id)..].iter();
+        let writers = writers[writers.partition_point(|writer| writer.id < id)..].iter();
         writers
-            .take_while(move |own| own.id == id)
-            .filter(|own| !own.is_new_row)
-            .map(|own| &*own.selector)
+            .take_while(move |writer| writer.id == id)
+            .filter(|writer| !writer.is_new_row)
+            .map(|writer| &*writer.selector)
     }
 
     /// Makes the mutations after `watermark` list the writers among `rejected_ids`, and returns each
@@ -124,9 +124,9 @@ impl ColumnLog {
             writers[*later].is_equivalent(&writers[*earlier], updated_columns)
         });
         let mut dependents = Vec::new();
-        for reader in self.readers.iter_mut().filter(|own| own.id > watermark) {
+        for reader in self.readers.iter_mut().filter(|reader| reader.id > watermark) {
             let ids = reader.list_rejections(writers, indexes.iter().copied(), updated_columns);
-            dependents.extend(ids.into_iter().map(|own| (reader.id, own)));
+            dependents.extend(ids.into_iter().map(|id| (reader.id, id)));
         }
         dependents
     }
@@ -141,20 +141,23 @@ impl Reader {
         updated_columns: &[Name],
     ) -> Vec<MutationId> {
         let old_count = self.listed_indexes.len();
-        for index in indexes.take_while(|&own| own < self.writer_count) {
+        for index in indexes.take_while(|&index| index < self.writer_count) {
             if self.listed_indexes.len() == LISTED_REJECTION_COUNT_MAX {
                 break;
             }
             let selector = &writers[index].selector;
             let is_equivalent =
-                |&own: &usize| writers[own].is_equivalent(&writers[index], updated_columns);
+                |&item: &usize| writers[item].is_equivalent(&writers[index], updated_columns);
             if self.selector.may_overlap(selector, updated_columns)
                 && !self.listed_indexes.iter().any(is_equivalent)
             {
                 self.listed_indexes.push(index);
             }
         }
-        self.listed_indexes[old_count..].iter().map(|&own| writers[own].id).collect()
+        self.listed_indexes[old_count..]
+            .iter()
+            .map(|&listed_index| writers[listed_index].id)
+            .collect()
     }
 }
 
@@ -164,6 +167,7 @@ fn find_indexes<'a>(
     ids: impl Iterator<Item = &'a MutationId>,
 ) -> impl Iterator<Item = usize> {
     ids.flat_map(|&id| {
-        writers.partition_point(|own| own.id < id)..writers.partition_point(|own| own.id <= id)
+        writers.partition_point(|writer| writer.id < id)
+            ..writers.partition_point(|writer| writer.id <= id)
     })
 }

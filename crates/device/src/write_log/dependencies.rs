@@ -65,8 +65,12 @@ impl Dependencies {
     /// it was made.
     pub fn add_mutation(&mut self, mutation: &Mutation, images: &MutationImages) {
         let Mutation { id, plan, .. } = mutation;
-        let create_outlines =
-            || plan.statements.iter().map(|own| own.create_outline(&plan.parameters)).collect();
+        let create_outlines = || {
+            plan.statements
+                .iter()
+                .map(|statement| statement.create_outline(&plan.parameters))
+                .collect()
+        };
         // The plans of transactions have no bound.
         let outlines = match plan.is_transaction() {
             true => create_outlines(),
@@ -79,14 +83,15 @@ impl Dependencies {
         }
         let mut earlier_ids = Vec::new();
         calls.clone().for_each(|call| self.add_reader(&call, &mut earlier_ids));
-        earlier_ids
-            .retain(|own| *own > images.get_decided_id() || !self.rejected_ids.contains(own));
+        earlier_ids.retain(|earlier_id| {
+            *earlier_id > images.get_decided_id() || !self.rejected_ids.contains(earlier_id)
+        });
         earlier_ids.sort_unstable();
         earlier_ids.dedup();
         if !earlier_ids.is_empty() {
             self.by_mutation.insert(*id, earlier_ids);
         }
-        let counts = Vec::from_iter(self.tables.iter().map(|own| own.updated_columns.len()));
+        let counts = Vec::from_iter(self.tables.iter().map(|table| table.updated_columns.len()));
         let Some(ExpandedWrite { plan, parameters, origins }) =
             plan.expand_elements(&mutation.parameters)
         else {
@@ -109,11 +114,11 @@ impl Dependencies {
     /// Adds the writers of the columns that the guard of `call` compares to `earlier_ids`.
     fn add_reader(&mut self, call: &Call, earlier_ids: &mut Vec<MutationId>) {
         let (id, decided_id) = (call.mutation.id, call.images.get_decided_id());
-        let tables = Vec::from_iter(self.tables.iter().map(|own| &own.table));
+        let tables = Vec::from_iter(self.tables.iter().map(|table| &table.table));
         let mut reads = Vec::new();
         let relations = call.outline.relations.iter().enumerate();
-        for (index, relation) in
-            relations.filter(|(_, own)| own.compared_columns.len() + own.indirect_columns.len() > 0)
+        for (index, relation) in relations
+            .filter(|(_, item)| item.compared_columns.len() + item.indirect_columns.len() > 0)
         {
             // Only the server knows which values it shows.
             let is_indirect = call.statement.may_read_indirectly(&relation.table_name);
@@ -134,7 +139,9 @@ impl Dependencies {
                 relation.is_none_or(|relation| {
                     let mut names =
                         relation.compared_columns.iter().chain(&relation.indirect_columns);
-                    names.any(|own| own == name || *own == relation.alias && **name != *ROW_SET)
+                    names.any(|candidate| {
+                        candidate == name || *candidate == relation.alias && **name != *ROW_SET
+                    })
                 })
             };
             if let Some(writers) = selector.key.as_ref().and_then(|key| rows.get(key)) {
@@ -161,7 +168,7 @@ impl Dependencies {
             }
         }
         let awaited_id = awaited_id.max(self.awaited_ids.get(&id).copied());
-        self.awaited_ids.extend(awaited_id.map(|own| (id, own)));
+        self.awaited_ids.extend(awaited_id.map(|awaited_id| (id, awaited_id)));
     }
 
     /// `index` is that of the statement of `call`. `updated_counts` has the number of updated columns of
@@ -169,7 +176,7 @@ impl Dependencies {
     fn add_writer(&mut self, call: &Call, index: usize, updated_counts: &[usize]) {
         let (id, statement) = (call.mutation.id, call.statement);
         let Some(table) = statement.get_table() else { return };
-        let position = self.tables.iter().position(|own| own.table.name == table.name);
+        let position = self.tables.iter().position(|candidate| candidate.table.name == table.name);
         let position = position.unwrap_or_else(|| {
             let (updated_columns, rows, logs) = Default::default();
             self.tables.push(TableWriters { table: table.clone(), updated_columns, rows, logs });
@@ -196,7 +203,7 @@ impl Dependencies {
             let selector = Arc::new(call.select_inserted_row(table));
             // A key that the statement assigns can be any row's, unlike one that the server generates.
             let is_assigned =
-                |&own: &usize| call.outline.assigned_columns.contains(&table.columns[own].name);
+                |&index: &usize| call.outline.assigned_columns.contains(&table.columns[index].name);
             let kind = match selector.key.is_none()
                 && table.key.iter().all(is_assigned)
                 && statement.element_source.is_some()
@@ -208,7 +215,8 @@ impl Dependencies {
                 add_to_log(name, kind, &selector, false);
             }
             let writers = selector.key.clone().map(|key| rows.entry(key).or_default());
-            if let Some(writers) = writers.filter(|own| !is_rejected || own.insert.is_none()) {
+            if let Some(writers) = writers.filter(|writer| !is_rejected || writer.insert.is_none())
+            {
                 writers.insert = Some((id, call.mutation.plan.clone(), index));
             }
         } else if statement.action == Action::Delete {
@@ -227,16 +235,19 @@ impl Dependencies {
             }
             // A mutation that is rejected with the earlier ones stands for them. If its guard has an
             // alternative, it can be applied without them.
-            let is_compared = |own: &Operand| own.name == *name && own.relations.contains(&0);
+            let is_compared =
+                |operand: &Operand| operand.name == *name && operand.relations.contains(&0);
             let mut comparisons = call.outline.comparisons.iter();
             let is_decisive = needs_row
-                && comparisons.any(|own| own.is_decisive() && own.operands.iter().any(is_compared));
+                && comparisons.any(|comparison| {
+                    comparison.is_decisive() && comparison.operands.iter().any(is_compared)
+                });
             let is_single = statement.row_count.is_none();
             let kind =
                 if is_insert { WriterKind::KeylessUpsert } else { WriterKind::KeylessUpdate };
             add_to_log(name, kind, &selector, is_decisive && is_single);
             let Some(key) = &selector.key else { continue };
-            let is_unknown = |own: &Expr| matches!(own, Expr::Literal(Value::Unknown, _));
+            let is_unknown = |expr: &Expr| matches!(expr, Expr::Literal(Value::Unknown, _));
             let mut values = statement.assignments.iter().enumerate();
             let is_replaced = needs_row
                 && statement.conflict.is_none()
@@ -287,8 +298,10 @@ impl Dependencies {
         }
         unlisted.into_iter().for_each(|(id, earlier_id)| self.add_dependency(id, earlier_id));
         let dependents = self.by_mutation.range(watermark + 1..).flat_map(|(&id, earlier_ids)| {
-            let rejected = earlier_ids.iter().filter(|own| rejected_ids.binary_search(own).is_ok());
-            rejected.map(move |&own| (id, own))
+            let rejected = earlier_ids
+                .iter()
+                .filter(|earlier_id| rejected_ids.binary_search(earlier_id).is_ok());
+            rejected.map(move |&rejected| (id, rejected))
         });
         dependents
             .chain(self.chains.list_dependents(watermark, rejected_ids, &self.by_mutation))
@@ -313,17 +326,19 @@ impl Dependencies {
         watermark: MutationId,
     ) -> impl Iterator<Item = MutationId> {
         let earlier_ids = self.by_mutation.get(&id).into_iter().flatten().copied();
-        earlier_ids.filter(move |own| *own > watermark || self.rejected_ids.contains(own))
+        earlier_ids.filter(move |earlier_id| {
+            *earlier_id > watermark || self.rejected_ids.contains(earlier_id)
+        })
     }
 
     /// The rows with which the server tells whether a guard depends on mutation `id`.
     pub fn list_shown_rows(&self, id: MutationId) -> Vec<ShownRow> {
         let mut rows = Vec::new();
         for TableWriters { table, logs, updated_columns, .. } in &self.tables {
-            for selector in logs.values().flat_map(|own| own.iter_compared_rows(id)) {
+            for selector in logs.values().flat_map(|log| log.iter_compared_rows(id)) {
                 let row = selector
                     .describe_row(table, updated_columns)
-                    .filter(|own| !own.values.is_empty() && !rows.contains(own));
+                    .filter(|item| !item.values.is_empty() && !rows.contains(item));
                 rows.extend(row);
             }
         }
@@ -337,10 +352,11 @@ impl Dependencies {
 
 impl RowWriters {
     fn get_column_writers(&mut self, name: &Name) -> &mut ColumnWriters {
-        let position = self.updates.iter().position(|(own, _)| own == name).unwrap_or_else(|| {
-            self.updates.push((name.clone(), ColumnWriters::default()));
-            self.updates.len() - 1
-        });
+        let position =
+            self.updates.iter().position(|(candidate, _)| candidate == name).unwrap_or_else(|| {
+                self.updates.push((name.clone(), ColumnWriters::default()));
+                self.updates.len() - 1
+            });
         &mut self.updates[position].1
     }
 
@@ -351,7 +367,7 @@ impl RowWriters {
         let insert = self.insert.iter().filter(move |(_, plan, index)| {
             plan.statements[*index].iter_inserted_columns().any(is_compared)
         });
-        let updates = self.iter_columns(is_compared).flat_map(|own| &own.listed_ids);
+        let updates = self.iter_columns(is_compared).flat_map(|column| &column.listed_ids);
         insert.map(|(id, ..)| id).chain(updates).copied()
     }
 
@@ -359,7 +375,7 @@ impl RowWriters {
         &self,
         is_compared: impl Fn(&Name) -> bool,
     ) -> impl Iterator<Item = ChainPrefix> {
-        self.iter_columns(is_compared).filter_map(|own| own.prefix)
+        self.iter_columns(is_compared).filter_map(|column| column.prefix)
     }
 
     fn iter_columns(

@@ -14,8 +14,9 @@ impl WriteLog {
         let discarded_ids = self.queue.load_discards()?;
         let stored =
             self.queue.load_mutations(self.verdicts.verified_id + 1..=self.get_last_id())?;
-        let mutations = stored.into_iter().filter(|own| !own.is_rejected).map(|own| own.mutation);
-        let mutations = mutations.filter(|own| !self.undone_ids.contains(&own.id));
+        let mutations =
+            stored.into_iter().filter(|item| !item.is_rejected).map(|item| item.mutation);
+        let mutations = mutations.filter(|mutation| !self.undone_ids.contains(&mutation.id));
         let writes = mutations.map(|mutation| PendingWrite {
             mutation_id: mutation.id,
             name: mutation.plan.name.clone(),

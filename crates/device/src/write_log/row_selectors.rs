@@ -42,26 +42,28 @@ impl RowSelector {
     /// False only if the rows are known to be different. The values of `updated_columns` show nothing,
     /// because one row can have had both.
     pub fn may_overlap(&self, other: &Self, updated_columns: &[Name]) -> bool {
-        if let (Some(own), Some(other)) = (&self.key, &other.key) {
-            return own == other;
+        if let (Some(candidate), Some(other)) = (&self.key, &other.key) {
+            return candidate == other;
         }
         if let (Some(keys), Some(other_keys)) =
             (self.get_possible_keys(), other.get_possible_keys())
-            && keys.iter().all(|own| other_keys.binary_search(own).is_err())
+            && keys.iter().all(|key| other_keys.binary_search(key).is_err())
         {
             return false;
         }
-        let is_different = |own: &ColumnValue| {
-            other.values.iter().any(|other| own.column == other.column && own.is_different(other))
-                && !updated_columns.contains(&own.column)
+        let is_different = |column_value: &ColumnValue| {
+            other.values.iter().any(|other| {
+                column_value.column == other.column && column_value.is_different(other)
+            }) && !updated_columns.contains(&column_value.column)
         };
         !self.values.iter().any(is_different)
-            || self.get_keys().iter().any(|own| other.get_keys().binary_search(own).is_ok())
+            || self.get_keys().iter().any(|key| other.get_keys().binary_search(key).is_ok())
     }
 
     /// Whether both have the same conditions, apart from those on `updated_columns`.
     pub fn is_equivalent(&self, other: &Self, updated_columns: &[Name]) -> bool {
-        let is_constant = |own: &&ColumnValue| !updated_columns.contains(&own.column);
+        let is_constant =
+            |column_value: &&ColumnValue| !updated_columns.contains(&column_value.column);
         let (values, other_values) = (self.values.iter(), other.values.iter());
         self.key == other.key
             && self.predicted_keys == other.predicted_keys
@@ -73,15 +75,16 @@ impl RowSelector {
     pub fn describe_row(&self, table: &Table, updated_columns: &[Name]) -> Option<ShownRow> {
         let mut values = BTreeMap::new();
         // The value of an image precedes that of a condition. No text of a selector's value depends on its type.
-        for own in self.values.iter().rev().filter(|own| own.is_exact) {
-            values.insert(own.column.to_string(), own.value.to_postgres_text(&Type::Text(None))?);
+        for value in self.values.iter().rev().filter(|value| value.is_exact) {
+            values
+                .insert(value.column.to_string(), value.value.to_postgres_text(&Type::Text(None))?);
         }
         values.retain(|name, text| {
             text.len() <= SHOWN_VALUE_SIZE_MAX
-                && (self.key.is_some() || updated_columns.iter().all(|own| **own != **name))
+                && (self.key.is_some() || updated_columns.iter().all(|column| **column != **name))
         });
-        let key = table.key.iter().filter(|_| self.is_key_predicted).map(|&own| {
-            let name = &*table.columns[own].name;
+        let key = table.key.iter().filter(|_| self.is_key_predicted).map(|&item| {
+            let name = &*table.columns[item].name;
             Some((name.to_owned(), values.get(name)?.clone()))
         });
         Some(ShownRow {
@@ -103,7 +106,9 @@ impl RowSelector {
 
     fn add_value(&mut self, column: &Name, value: &Value, is_exact: bool) {
         use Value::*;
-        let is_known = |own: &ColumnValue| own.column == *column && own.value == *value;
+        let is_known = |column_value: &ColumnValue| {
+            column_value.column == *column && column_value.value == *value
+        };
         if matches!(value, Bool(_) | Int(_) | Text(_) | Uuid(_) | Date(_))
             && !self.values.iter().any(is_known)
         {
@@ -130,12 +135,12 @@ impl ColumnValue {
 }
 
 fn fold_text(text: &str) -> impl Iterator<Item = u8> {
-    text.bytes().filter(u8::is_ascii_alphanumeric).map(|own| own.to_ascii_lowercase())
+    text.bytes().filter(u8::is_ascii_alphanumeric).map(|byte| byte.to_ascii_lowercase())
 }
 
 pub(super) fn is_relation_of(relation: &GuardedRelation, table: &QualifiedName) -> bool {
     relation.table_name == table.name
-        && relation.schema_name.as_ref().is_none_or(|own| *own == table.schema)
+        && relation.schema_name.as_ref().is_none_or(|schema_name| *schema_name == table.schema)
 }
 
 /// One statement of a mutation.
@@ -152,28 +157,31 @@ impl Call<'_> {
     pub fn has_unshown_guard(&self) -> bool {
         let (plan, table) = (&self.mutation.plan, self.statement.get_table());
         let is_shown = |index: usize| {
-            let Some((table, key)) = table.and_then(|own| Some((own, self.find_target_key(own)?)))
+            let Some((table, key)) =
+                table.and_then(|table| Some((table, self.find_target_key(table)?)))
             else {
                 return false;
             };
             let mut equalities =
-                self.outline.relations[0].equalities.iter().filter(|own| own.1 == index);
+                self.outline.relations[0].equalities.iter().filter(|equality| equality.1 == index);
             equalities.any(|(column, _)| {
                 self.iter_values(table, &key)
-                    .any(|own| own == (column, &self.mutation.parameters[index]))
+                    .any(|value| value == (column, &self.mutation.parameters[index]))
             })
         };
         self.statement.action == Action::Call && !self.statement.is_guard_only
-            || self.outline.comparisons.iter().filter(|own| self.has_column(own)).any(
+            || self.outline.comparisons.iter().filter(|comparison| self.has_column(comparison)).any(
                 |comparison| {
                     let uses = self.outline.parameter_uses.iter();
                     let indexes = uses
-                        .filter(|own| comparison.range.contains(&own.range.start))
-                        .map(|own| own.parameter);
+                        .filter(|item| comparison.range.contains(&item.range.start))
+                        .map(|item| item.parameter);
                     let indexes = Vec::from_iter(indexes);
                     // The argument of an upsert's comparison is in `excluded`.
                     indexes.is_empty()
-                        || indexes.into_iter().any(|own| plan.may_be_version(own) && !is_shown(own))
+                        || indexes
+                            .into_iter()
+                            .any(|index| plan.may_be_version(index) && !is_shown(index))
                 },
             )
     }
@@ -218,8 +226,8 @@ impl Call<'_> {
         }
         let update = self.get_update();
         for (column, value) in update.filter.iter().flatten().flat_map(Expr::iter_equal_sides) {
-            if let (Expr::Column(own), Some(value)) = (column, self.evaluate_constant(value)) {
-                selector.add_value(&update.rows[0].table.columns[own.column].name, &value, true);
+            if let (Expr::Column(column), Some(value)) = (column, self.evaluate_constant(value)) {
+                selector.add_value(&update.rows[0].table.columns[column.column].name, &value, true);
             }
         }
         self.add_equalities(&mut selector, 0);
@@ -230,7 +238,7 @@ impl Call<'_> {
     pub fn select_guard_rows(&self, index: usize, table: &Table, tables: &[&Table]) -> RowSelector {
         let is_target = |target: &&Table| {
             let joins = &self.outline.relations[index].joins;
-            let mut names = target.key.iter().map(|&own| &target.columns[own].name);
+            let mut names = target.key.iter().map(|&item| &target.columns[item].name);
             index == 0
                 || target.name == table.name
                     && names.all(|name| joins.contains(&(name.clone(), 0, name.clone())))
@@ -252,7 +260,8 @@ impl Call<'_> {
         let table = &rows.first()?.table;
         let &[key_index] = &table.key[..] else { return None };
         let column = &table.columns[key_index];
-        let is_exact = |own: &Type| own.is_integer() || matches!(own, Type::Uuid | Type::Text(_));
+        let is_exact =
+            |item: &Type| item.is_integer() || matches!(item, Type::Uuid | Type::Text(_));
         if !is_exact(&column.value_type) || self.outline.updated_columns.contains(&column.name) {
             return None;
         }
@@ -261,26 +270,26 @@ impl Call<'_> {
                 return None;
             };
             let Value::Array(values) = self.evaluate_constant(array)? else { return None };
-            let keys = values.iter().map(|own| encode_known_key(std::slice::from_ref(own)));
+            let keys = values.iter().map(|value| encode_known_key(std::slice::from_ref(value)));
             let mut keys = keys.collect::<Option<Vec<_>>>()?;
             keys.sort_unstable();
             (comparison.operator == CompareOperator::Equal
                 && is_exact(&comparison.operand_type)
                 && !conjunct.is_delegated()
-                && matches!(**left, Expr::Column(own) if own.column == key_index))
+                && matches!(**left, Expr::Column(column) if column.column == key_index))
             .then_some(keys)
         })
     }
 
     /// The statement, or its DO UPDATE.
     fn get_update(&self) -> &Statement {
-        let conflict = self.statement.conflict.as_ref().filter(|own| own.is_update);
-        conflict.map_or(self.statement, |own| &own.updates[0])
+        let conflict = self.statement.conflict.as_ref().filter(|conflict| conflict.is_update);
+        conflict.map_or(self.statement, |conflict| &conflict.updates[0])
     }
 
     fn set_key(&self, selector: &mut RowSelector, table: &Table, key: &[Value]) {
         selector.key = encode_known_key(key);
-        let key_values = table.key.iter().map(|&own| &table.columns[own].name).zip(key);
+        let key_values = table.key.iter().map(|&item| &table.columns[item].name).zip(key);
         for (column, value) in key_values.chain(self.iter_values(table, key)) {
             selector.add_value(column, value, true);
         }
@@ -291,10 +300,11 @@ impl Call<'_> {
         let joined = relation.joins.iter().flat_map(|(column, other, other_column)| {
             let equalities = self.outline.relations[*other].approximate_equalities.iter();
             equalities
-                .filter(move |(own, _)| own == other_column)
-                .map(move |(_, own)| (column, own))
+                .filter(move |(candidate, _)| candidate == other_column)
+                .map(move |(_, item)| (column, item))
         });
-        let equalities = relation.approximate_equalities.iter().map(|(column, own)| (column, own));
+        let equalities =
+            relation.approximate_equalities.iter().map(|(column, item)| (column, item));
         for (column, parameter) in equalities.chain(joined) {
             selector.add_value(column, &self.mutation.parameters[*parameter], false);
         }
@@ -312,12 +322,12 @@ impl Call<'_> {
             return self.get_update().evaluate_key(&self.mutation.parameters);
         }
         let statements = self.mutation.plan.statements.iter().flat_map(Statement::iter_branches);
-        let lookups = statements.flat_map(|own| &own.rows);
-        let is_only_use = lookups.filter(|own| own.table.name == table.name).count() == 1;
+        let lookups = statements.flat_map(|statement| &statement.rows);
+        let is_only_use = lookups.filter(|lookup| lookup.table.name == table.name).count() == 1;
         let is_single =
             self.statement.row_count.is_none() && self.statement.action != Action::Insert;
         let mut keys = self.iter_predicted_keys().filter(|_| is_only_use && is_single);
-        let key = keys.next().filter(|own| keys.next().is_none() && !own.contains(&Value::Unknown));
+        let key = keys.next().filter(|key| keys.next().is_none() && !key.contains(&Value::Unknown));
         key.map(<[Value]>::to_vec)
     }
 
@@ -326,20 +336,20 @@ impl Call<'_> {
         let Statement { rows, filter, .. } = self.get_update();
         self.images.iter_rows(&rows[0].table.name).filter_map(move |(key, names, values)| {
             let find_value = |column: &Column| {
-                let index = names.iter().position(|own| *own == column.name);
+                let index = names.iter().position(|name| *name == column.name);
                 index.map_or(Value::Unknown, |index| values[index].clone())
             };
             let mut row = Vec::from_iter(rows[0].table.columns.iter().map(find_value));
-            rows[0].table.key.iter().zip(key).for_each(|(&own, value)| row[own] = value.clone());
+            rows[0].table.key.iter().zip(key).for_each(|(&item, value)| row[item] = value.clone());
             let scope = RowScope { row: &row, parameters: &self.mutation.parameters };
-            let is_true = |own: &Expr| matches!(own.evaluate(&scope), Ok(Value::Bool(true)));
+            let is_true = |expr: &Expr| matches!(expr.evaluate(&scope), Ok(Value::Bool(true)));
             filter.iter().flatten().all(is_true).then_some(key)
         })
     }
 
     /// What the device showed in the row of `table` with `key`.
     fn iter_values(&self, table: &Table, key: &[Value]) -> impl Iterator<Item = (&Name, &Value)> {
-        let row = self.images.iter_rows(&table.name).find(|(own, ..)| *own == key);
+        let row = self.images.iter_rows(&table.name).find(|(candidate, ..)| *candidate == key);
         row.into_iter().flat_map(|(_, names, values)| names.iter().zip(values))
     }
 
@@ -354,7 +364,7 @@ impl Call<'_> {
         if index == 0 && self.statement.action != Action::Call {
             return self.find_target_key(table);
         }
-        let columns = table.key.iter().map(|&own| &table.columns[own].name);
+        let columns = table.key.iter().map(|&item| &table.columns[item].name);
         columns.map(|column| self.find_equal_value(index, column, tables, depth)).collect()
     }
 
@@ -367,20 +377,23 @@ impl Call<'_> {
         depth: usize,
     ) -> Option<Value> {
         let relation = &self.outline.relations[index];
-        if let Some((_, parameter)) = relation.equalities.iter().find(|(own, _)| own == column) {
+        if let Some((_, parameter)) =
+            relation.equalities.iter().find(|(candidate, _)| candidate == column)
+        {
             return Some(self.mutation.parameters[*parameter].clone());
         }
         let depth = depth.checked_sub(1)?;
-        let mut joins = relation.joins.iter().filter(|(own, ..)| own == column);
+        let mut joins = relation.joins.iter().filter(|(candidate, ..)| candidate == column);
         joins.find_map(|(_, other, other_column)| {
             self.find_equal_value(*other, other_column, tables, depth).or_else(|| {
                 let relation = &self.outline.relations[*other];
                 let mut candidates =
                     self.statement.get_table().into_iter().chain(tables.iter().copied());
-                let table = candidates.find(|own| is_relation_of(relation, &own.name))?;
+                let table =
+                    candidates.find(|candidate| is_relation_of(relation, &candidate.name))?;
                 let key = self.find_key(*other, table, tables, depth)?;
                 let mut values = self.iter_values(table, &key);
-                let (_, value) = values.find(|(own, _)| *own == other_column)?;
+                let (_, value) = values.find(|(candidate, _)| *candidate == other_column)?;
                 (*value != Value::Unknown).then(|| value.clone())
             })
         })

@@ -18,7 +18,7 @@ impl WriteLog {
             return Err(Error::MayBeSent(id));
         }
         // A later write has copies of the rows as this one left them, and its arguments may come from them.
-        if let Some(later_id) = (id + 1..=last_id).rfind(|own| !self.undone_ids.contains(own)) {
+        if let Some(later_id) = (id + 1..=last_id).rfind(|index| !self.undone_ids.contains(index)) {
             return Err(Error::HasLaterWrite { mutation_id: id, later_id });
         }
         self.queue.save_undo(id)?;

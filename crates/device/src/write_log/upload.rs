@@ -96,7 +96,8 @@ impl WriteLog {
         now: Duration,
     ) -> Result<(), Error> {
         // The mutations behind one that waits could only be refused.
-        let blocked_id = self.blocked_write.as_ref().map_or(MutationId::MAX, |own| own.mutation_id);
+        let blocked_id =
+            self.blocked_write.as_ref().map_or(MutationId::MAX, |write| write.mutation_id);
         let end_id = self.streams.get_range_end(&self.upload.stream_range).min(blocked_id);
         while let Some(first_id) = self.upload.window.get_next_id(now).filter(|&id| id <= end_id) {
             let ids = first_id..=end_id.min(first_id + PUSH_MUTATION_COUNT_MAX);
@@ -144,7 +145,7 @@ impl WriteLog {
         let (mut mutations, mut size) = self.queue.load_push(first_id..=last_id, PUSH_SIZE_MAX)?;
         // A discard changes no row, so it does not wait for the declaration of a restore.
         let discard_count =
-            mutations.iter().take_while(|own| **own == PushedMutation::Discard).count();
+            mutations.iter().take_while(|mutation| **mutation == PushedMutation::Discard).count();
         if is_replay && discard_count > 0 {
             mutations.truncate(discard_count);
             (is_replay, size) = (false, 0);
@@ -165,7 +166,7 @@ impl WriteLog {
             let cursors = self
                 .dependencies
                 .iter_open(id, verified_id)
-                .map(|own| self.streams.get_cursor(own));
+                .map(|open| self.streams.get_cursor(open));
             dependencies.extend(cursors.map(|cursor| Dependency { index, cursor }));
             dependencies
                 .extend(Dependency::from_shown_rows(index, &self.dependencies.list_shown_rows(id)));
@@ -174,9 +175,10 @@ impl WriteLog {
         // Any position tells the node that this device sends the earlier claims of its backlog itself.
         dependencies.push(Dependency::from_position(0, Position::default()));
         let positions = self.queue.load_shown_positions(first_id..=ids.end - 1)?.into_iter();
-        let positions = positions.skip_while(|(_, own)| [0, self.push_epoch].contains(&own.epoch));
+        let positions =
+            positions.skip_while(|(_, item)| [0, self.push_epoch].contains(&item.epoch));
         dependencies.extend(
-            positions.map(|(id, own)| Dependency::from_position((id - first_id) as u32, own)),
+            positions.map(|(id, item)| Dependency::from_position((id - first_id) as u32, item)),
         );
         if !is_replay {
             self.add_bases(ids.clone(), &mut dependencies)?;
@@ -217,7 +219,7 @@ impl WriteLog {
             };
             // With a basis, the node records which of the write's versions a later one has seen.
             let is_needed = first_id < id || self.dependencies.unshown_guard_ids.last() > Some(&id);
-            if previous.map_or(is_needed, |own| own != basis) {
+            if previous.map_or(is_needed, |previous| previous != basis) {
                 dependencies.extend(Dependency::from_basis(
                     (id - ids.start) as u32,
                     basis,
@@ -231,12 +233,16 @@ impl WriteLog {
 
     /// The definition and the encoded parameters. A write that cannot be read is discarded without them.
     fn load_discarded_call(&mut self, id: MutationId) -> Option<(DefinitionId, Vec<u8>)> {
-        let mut mutation =
-            self.queue.load_mutations(id..=id).ok()?.pop_if(|own| !own.is_damaged)?.mutation;
+        let mut mutation = self
+            .queue
+            .load_mutations(id..=id)
+            .ok()?
+            .pop_if(|mutation| !mutation.is_damaged)?
+            .mutation;
         let values = mutation.parameters.iter_mut();
         values
-            .filter(|own| own.estimate_size() > DISCARDED_VALUE_SIZE_MAX)
-            .for_each(|own| *own = Value::Null);
+            .filter(|value| value.estimate_size() > DISCARDED_VALUE_SIZE_MAX)
+            .for_each(|value| *value = Value::Null);
         Some((mutation.plan.id, encode_row(&mutation.parameters)))
     }
 

@@ -55,7 +55,8 @@ impl WriteLog {
         records.lost_ids = lost.iter().map(|&(id, _)| id).collect();
         records.reports.extend(self.create_loss_report(lost)?);
         let receipts = &self.upload.receipts;
-        records.receipts = receipts.iter().filter_map(|own| self.locate_receipt(own)).collect();
+        records.receipts =
+            receipts.iter().filter_map(|receipt| self.locate_receipt(receipt)).collect();
         let times = receipts.iter().map(|receipt| receipt.decided_at_us);
         let verdicts = Verdicts {
             decided_id: self.verdicts.decided_id.max(watermark),
@@ -101,7 +102,9 @@ impl WriteLog {
     ) -> Result<Option<RejectionReport>, Error> {
         if !lost.is_empty() {
             let reports = self.queue.load_rejections()?;
-            lost.retain(|(id, _)| reports.binary_search_by_key(id, |own| own.mutation_id).is_err());
+            lost.retain(|(id, _)| {
+                reports.binary_search_by_key(id, |report| report.mutation_id).is_err()
+            });
         }
         let (Some(&(first_id, rejection)), Some((last_id, _))) = (lost.first(), lost.last()) else {
             return Ok(None);
@@ -124,8 +127,9 @@ impl WriteLog {
         watermark: MutationId,
         rejections: &[Rejection],
     ) -> Result<(), Error> {
-        let rejected_ids =
-            BTreeSet::from_iter(rejections.iter().filter_map(|own| self.find_rejected_id(own)));
+        let rejected_ids = BTreeSet::from_iter(
+            rejections.iter().filter_map(|rejection| self.find_rejected_id(rejection)),
+        );
         let mut ids = self.queue.load_withdrawable_ids()?;
         ids.retain(|id| *id <= watermark && !rejected_ids.contains(id));
         for &mutation_id in &ids {

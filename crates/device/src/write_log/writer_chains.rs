@@ -54,7 +54,7 @@ impl WriterChains {
         writers: &mut ColumnWriters,
         rejected_ids: &BTreeSet<MutationId>,
     ) {
-        let chain_id = writers.prefix.map_or(self.members.len(), |own| own.chain_id);
+        let chain_id = writers.prefix.map_or(self.members.len(), |prefix| prefix.chain_id);
         let excess_count = writers.listed_ids.len().saturating_sub(LISTED_UPDATE_COUNT_MAX);
         for id in writers.listed_ids.drain(..excess_count) {
             self.members.insert((id, chain_id));
@@ -92,8 +92,9 @@ impl WriterChains {
         for (&id, prefixes) in self.prefixes_by_dependent.range(watermark + 1..) {
             for prefix in prefixes {
                 let Some(rejected_id) = prefix.find_member(&rejected, 0) else { continue };
-                let is_rejected = |&own: &MutationId| {
-                    own <= prefix.last_id && self.rejected_members.contains(&(prefix.chain_id, own))
+                let is_rejected = |&mutation_id: &MutationId| {
+                    mutation_id <= prefix.last_id
+                        && self.rejected_members.contains(&(prefix.chain_id, mutation_id))
                 };
                 if !listed_ids.get(&id).into_iter().flatten().any(is_rejected) {
                     dependents.push((id, rejected_id));

@@ -227,15 +227,16 @@ impl Backend {
         for message in std::mem::take(&mut self.script.sent) {
             match message {
                 ClientMessage::Hello(Hello { subscriptions, .. })
-                | ClientMessage::Subscribe(subscriptions) => {
-                    self.subscriptions.extend(subscriptions.into_iter().map(|own| (own.id, own)))
-                }
+                | ClientMessage::Subscribe(subscriptions) => self.subscriptions.extend(
+                    subscriptions.into_iter().map(|subscription| (subscription.id, subscription)),
+                ),
                 ClientMessage::Unsubscribe(ids) => {
                     self.subscriptions.retain(|id, _| !ids.contains(id))
                 }
                 ClientMessage::Push(Push { stream_id, first_sequence, mutations, .. }) => {
                     let streams = &self.script.hello.as_ref().unwrap().streams;
-                    let index = streams.iter().position(|own| own.stream_id == stream_id).unwrap();
+                    let index =
+                        streams.iter().position(|stream| stream.stream_id == stream_id).unwrap();
                     for (sequence, mutation) in (first_sequence..).zip(mutations) {
                         self.pushed.insert((index, sequence), (stream_id, mutation));
                     }
@@ -300,13 +301,14 @@ impl Backend {
     pub fn confirm_lists(&mut self, is_ready: impl Fn(&str) -> bool) -> Vec<SetMessage> {
         self.read_messages();
         let streams = self.script.hello.clone().unwrap().streams;
-        let get_sequence = |own: &StreamState| *self.sequences.get(&own.stream_id).unwrap_or(&0);
+        let get_sequence =
+            |stream_state: &StreamState| *self.sequences.get(&stream_state.stream_id).unwrap_or(&0);
         let mut checkpoint =
             self.script.create_checkpoint(&Vec::from_iter(streams.iter().map(get_sequence)));
         self.lsn += 1;
         checkpoint.position.lsn = self.lsn;
         for StreamCursor { stream_id, sequence } in &self.rejected {
-            let index = streams.iter().position(|own| own.stream_id == *stream_id);
+            let index = streams.iter().position(|stream| stream.stream_id == *stream_id);
             checkpoint
                 .rejections
                 .extend(index.map(|index| self.script.create_rejection(index, *sequence)));
@@ -344,7 +346,7 @@ impl Backend {
             if let SetMessage::Chunk { id, index, .. } = message
                 && !self.script.sent.iter().any(|sent| {
                     matches!(sent, ClientMessage::Set(SetRequest::Chunks { id: own_id, requests, .. })
-                        if *own_id == id && requests.iter().any(|own| own.index == index))
+                        if *own_id == id && requests.iter().any(|request| request.index == index))
                 })
             {
                 continue;
@@ -367,7 +369,8 @@ impl Backend {
 
     fn run_query(&mut self, plan: &QueryPlan) -> (Vec<Bytes>, bool, Digest) {
         let get_claim = |name: &str| Value::Int(if name == "depot_id" { 3 } else { TECHNICIAN_ID });
-        let parameters = Vec::from_iter(plan.parameters.iter().map(|own| get_claim(&own.name)));
+        let parameters =
+            Vec::from_iter(plan.parameters.iter().map(|parameter| get_claim(&parameter.name)));
         let (entries, is_exhaustive) =
             self.database.run_query(plan, &parameters).get_membership(plan.get_window_size());
         let entries = Vec::from_iter(entries.into_iter().map(Bytes::from));
@@ -436,7 +439,8 @@ impl Backend {
         let mut last_changes = BTreeMap::new();
         for event in std::mem::take(&mut self.script.events) {
             if let Event::Notification(changes) = event {
-                last_changes.extend(changes.into_iter().map(|own| (own.result.name.clone(), own)));
+                last_changes
+                    .extend(changes.into_iter().map(|change| (change.result.name.clone(), change)));
             }
         }
         self.script.events.push(Event::Notification(last_changes.into_values().collect()));

@@ -57,9 +57,9 @@ fn no_flipped_bit_of_a_table_changes_or_drops_a_pending_write() {
             }
             script.subscribe("stock");
             let mut actual = list_pushed_writes(&mut script);
-            for (own, original) in actual.iter_mut().zip(&expected) {
-                if own.2 == PushedMutation::Discard {
-                    (own.2, discard_count) = (original.2.clone(), discard_count + 1);
+            for (candidate, original) in actual.iter_mut().zip(&expected) {
+                if candidate.2 == PushedMutation::Discard {
+                    (candidate.2, discard_count) = (original.2.clone(), discard_count + 1);
                 }
             }
             assert_eq!(actual, expected, "{table} {offset}");
@@ -98,7 +98,9 @@ fn a_damaged_rejection_report_is_not_repeated_with_other_arguments() {
     let reopen_and_list_part_ids = |script: &mut Script| {
         script.events.clear();
         assert!(matches!(script.try_reopen(), Ok(()) | Err(Error::StoreCorrupt(_))));
-        Vec::from_iter(script.get_reports().iter().map(|own| own.arguments.get("part_id").cloned()))
+        Vec::from_iter(
+            script.get_reports().iter().map(|report| report.arguments.get("part_id").cloned()),
+        )
     };
     assert_eq!(reopen_and_list_part_ids(&mut script), [Some(json!(1))]);
     script.close();
@@ -152,10 +154,11 @@ fn a_damaged_stream_id_of_a_report_keeps_no_write_from_being_pushed() {
     script.close();
     let path = script.config.store_path.clone();
     let bytes = std::fs::read(&path).unwrap();
-    let count_ids = |file: &[u8]| file.windows(16).filter(|own| *own == report.stream_id.0).count();
+    let count_ids =
+        |file: &[u8]| file.windows(16).filter(|pair| *pair == report.stream_id.0).count();
     for table in ["rejections", "rejections_copy"] {
         let mut files = iter_damaged_files(&path, &bytes, table).map(|(_, damaged)| damaged);
-        let damaged = files.find(|own| count_ids(own) < count_ids(&bytes)).unwrap();
+        let damaged = files.find(|file| count_ids(file) < count_ids(&bytes)).unwrap();
         std::fs::write(&path, damaged).unwrap();
         script.events.clear();
         script.reopen(&[]);
@@ -210,7 +213,7 @@ fn check_repairs(script: &mut Script, names: &[&str], allows_discards: fn(usize,
         assert_eq!(script.try_reopen(), Ok(()), "the store does not open: {case}");
         let reports = script.get_reports();
         let reports = Vec::from_iter(
-            reports.iter().map(|own| (own.mutation_id, own.stream_id, own.sequence)),
+            reports.iter().map(|report| (report.mutation_id, report.stream_id, report.sequence)),
         );
         let writes = list_pushed_writes(script);
         let device_id = script.hello.as_ref().unwrap().device_id;
@@ -225,9 +228,9 @@ fn check_repairs(script: &mut Script, names: &[&str], allows_discards: fn(usize,
             std::fs::write(&path, damaged).unwrap();
             let (case, mut discard_count) = (format!("{name}, offset {offset}"), 0);
             let mut actual = reopen_store(script, &case);
-            for (own, original) in actual.2.iter_mut().zip(&expected.2) {
-                if own.2 == PushedMutation::Discard && own != original {
-                    (own.2, discard_count) = (original.2.clone(), discard_count + 1);
+            for (candidate, original) in actual.2.iter_mut().zip(&expected.2) {
+                if candidate.2 == PushedMutation::Discard && candidate != original {
+                    (candidate.2, discard_count) = (original.2.clone(), discard_count + 1);
                 }
             }
             assert_eq!(actual, expected, "{case}");

@@ -99,8 +99,11 @@ fn make_writes(script: &mut Script, calls: &str) {
 /// `(sequence, the sequence that it rests on)` of each dependency.
 fn list_dependencies(pushes: &[Push]) -> Vec<(u64, u64)> {
     let dependencies = pushes.iter().flat_map(|push| {
-        (push.dependencies.iter().filter(|own| own.names_mutation()))
-            .map(|own| (push.first_sequence + u64::from(own.index), own.cursor.sequence))
+        (push.dependencies.iter().filter(|dependency| dependency.names_mutation())).map(
+            |dependency| {
+                (push.first_sequence + u64::from(dependency.index), dependency.cursor.sequence)
+            },
+        )
     });
     dependencies.collect()
 }
@@ -204,7 +207,9 @@ fn long_backlog_of_guards_with_an_alternative_depends_on_its_only_rejected_write
         }
         for sequence in 3..=WRITE_COUNT {
             assert!(dependencies.contains(&(sequence, 2)), "write {sequence}");
-            assert!(dependencies.iter().filter(|(own, _)| *own == sequence).count() <= 65);
+            assert!(
+                dependencies.iter().filter(|(candidate, _)| *candidate == sequence).count() <= 65
+            );
         }
     }
 }
@@ -221,12 +226,13 @@ fn guard_without_a_key_lists_a_bounded_number_of_writers_and_every_rejected_row_
         }
         make_writes(&mut script, "approve_by_body");
         assert_eq!(list_dependencies(&filter_pushes(script.connect())), []);
-        let rejections = (1..=rejected_count).map(|own| script.create_rejection(0, own)).collect();
+        let rejections =
+            (1..=rejected_count).map(|index| script.create_rejection(0, index)).collect();
         script.receive(ServerMessage::Checkpoint(Checkpoint {
             rejections,
             ..script.create_checkpoint(&[WRITER_COUNT])
         }));
-        let expected = Vec::from_iter((1..=expected_count).map(|own| (WRITER_COUNT + 1, own)));
+        let expected = Vec::from_iter((1..=expected_count).map(|index| (WRITER_COUNT + 1, index)));
         assert_eq!(list_dependencies(&script.take_pushes()), expected);
         script.request(Request::SignOut).unwrap();
         script.reopen(&[]);
@@ -255,10 +261,10 @@ fn device_pushes_only_the_waiting_write_until_it_is_committed() {
     let wait =
         Wait { cursor: script.get_cursor(0, 2), code: "42501".into(), reason: "denied".into() };
     script.receive(ServerMessage::PushReply(PushReply::Waiting(wait)));
-    assert_eq!(script.get_status().blocked_write.map(|own| own.mutation_id), Some(2));
+    assert_eq!(script.get_status().blocked_write.map(|write| write.mutation_id), Some(2));
     script.advance_time(SECOND * 2);
     let list_ranges = |pushes: Vec<Push>| {
-        Vec::from_iter(pushes.iter().map(|own| (own.first_sequence, own.mutations.len())))
+        Vec::from_iter(pushes.iter().map(|push| (push.first_sequence, push.mutations.len())))
     };
     assert_eq!(list_ranges(script.take_pushes()), [(2, 1)]);
     script.receive(ServerMessage::PushReply(PushReply::Committed(script.get_cursor(0, 2))));

@@ -27,14 +27,14 @@ fn read_files(script: &Script) -> BTreeMap<PathBuf, Vec<u8>> {
     let entries = std::fs::read_dir(script.config.store_path.parent().unwrap()).unwrap();
     entries
         .map(|entry| entry.unwrap().path())
-        .map(|own| (own.clone(), std::fs::read(own).unwrap()))
+        .map(|item| (item.clone(), std::fs::read(item).unwrap()))
         .collect()
 }
 
 fn has_plaintext(script: &Script) -> bool {
     read_files(script)
         .values()
-        .any(|bytes| bytes.windows(5).any(|own| own == b"stock" || own == b"TABLE"))
+        .any(|bytes| bytes.windows(5).any(|pair| pair == b"stock" || pair == b"TABLE"))
 }
 
 fn list_pushed_mutations(script: &mut Script) -> Vec<PushedMutation> {
@@ -88,7 +88,7 @@ fn any_damaged_page_is_repaired_or_costs_only_its_writes() {
     let mut discarding_page_count = 0;
     for (path, offset) in files
         .iter()
-        .flat_map(|(path, bytes)| (0..bytes.len()).step_by(4096).map(move |own| (path, own)))
+        .flat_map(|(path, bytes)| (0..bytes.len()).step_by(4096).map(move |index| (path, index)))
     {
         files.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
         let mut damaged = files[path].clone();

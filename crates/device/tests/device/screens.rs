@@ -101,8 +101,9 @@ fn a_detail_of_a_composed_list_opens_offline_also_for_a_created_row() {
     backend.connect();
     (0..2).for_each(|_| backend.run_mutation(false));
     backend.send_checkpoint();
-    let results = backend.script.get_changes("job_with_steps").into_iter().map(|own| &own.result);
-    let mut created = results.filter(|own| own.arguments["id"] == format_id(99)["id"]);
+    let results =
+        backend.script.get_changes("job_with_steps").into_iter().map(|change| &change.result);
+    let mut created = results.filter(|result| result.arguments["id"] == format_id(99)["id"]);
     let result = created.next_back().unwrap();
     assert_eq!((&result.status, result.rows.len()), (&QueryStatus::Current, 0));
 }
@@ -155,7 +156,7 @@ fn a_preload_and_a_subscription_end_separately() {
     script.receive_checkpoint(&[0], vec![update], &[]);
     assert!(script.get_changes("stock").is_empty());
     let has_ended = |script: &Script| {
-        script.sent.iter().any(|own| matches!(own, ClientMessage::Unsubscribe(_)))
+        script.sent.iter().any(|item| matches!(item, ClientMessage::Unsubscribe(_)))
     };
     assert!(!has_ended(&script));
     script.request(end_preload).unwrap();

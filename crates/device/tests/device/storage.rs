@@ -195,7 +195,8 @@ fn a_full_queue_still_stores_its_verdicts() {
     assert!(saved_count > 0);
     script.connect();
     let mut checkpoint = script.create_checkpoint(&[saved_count]);
-    checkpoint.rejections = (1..=saved_count).map(|own| script.create_rejection(0, own)).collect();
+    checkpoint.rejections =
+        (1..=saved_count).map(|index| script.create_rejection(0, index)).collect();
     script.receive(ServerMessage::Checkpoint(checkpoint));
     script.advance_time(SECOND);
     assert_eq!(script.get_reports().len() as u64, saved_count);

@@ -170,7 +170,7 @@ fn run_history(first: Version, is_parent_open: bool, steps: Vec<Step>) {
                 backend.connect();
                 let names = ["depot_jobs", "other_jobs", "my_jobs", "my_jobs#0", "my_jobs#1"];
                 backend.send_partial_checkpoint(|name| {
-                    mask >> names.iter().position(|own| *own == name).unwrap() & 1 == 1
+                    mask >> names.iter().position(|candidate| *candidate == name).unwrap() & 1 == 1
                 });
             }
         }
@@ -268,7 +268,7 @@ fn a_query_that_leaves_the_catalog_keeps_its_rows() {
         backend.send_catalog(version.compile_catalog());
         backend.script.subscribe("my_jobs");
         backend
-            .send_catalog(compile_catalog(Source::List, |own| own.replace("my_jobs", "renamed")));
+            .send_catalog(compile_catalog(Source::List, |item| item.replace("my_jobs", "renamed")));
         let result = backend.script.get_result("my_jobs");
         assert!(matches!(result.status, QueryStatus::Error { .. }), "{form:?}");
         assert_eq!(backend.get_history("my_jobs"), ["1 2 3 4 5 6"], "{form:?}");
@@ -410,7 +410,7 @@ fn every_form_inherits_the_row_of_a_blocked_write_and_no_ghost() {
         Form::Derived("other_jobs"),
     ];
     let pairs = forms.into_iter().flat_map(|first| forms.map(|next| (first, next)));
-    for ((first, next), variant) in pairs.flat_map(|pair| (0..4).map(move |own| (pair, own))) {
+    for ((first, next), variant) in pairs.flat_map(|pair| (0..4).map(move |index| (pair, index))) {
         let (has_set_parents, leaves_parent) = (variant & 1 == 1, variant & 2 == 2);
         let case = format!("{first:?} to {next:?}, variant {variant}");
         let mut backend =
@@ -442,7 +442,7 @@ fn every_form_inherits_the_row_of_a_blocked_write_and_no_ghost() {
         backend.send_checkpoint();
         backend.script.advance_time(SECOND * 2);
         let mut history =
-            Vec::from_iter(backend.get_history("my_jobs").iter().map(|own| own.replace('*', "")));
+            Vec::from_iter(backend.get_history("my_jobs").iter().map(|item| item.replace('*', "")));
         history.dedup();
         assert_eq!(history, ["1 2 3 4 6", "1 2 4 6", "1 4 6"], "{case}");
     }
@@ -451,8 +451,8 @@ fn every_form_inherits_the_row_of_a_blocked_write_and_no_ghost() {
 /// Edits job 2, which is reassigned, and then changes `my_jobs` from `first_sql` to `next_sql`.
 fn assert_rows_survive_update(first_sql: &str, next_sql: &str, expected_rows: &str) -> Backend {
     let compile_query = |sql: &str| {
-        compile_catalog(Source::List, |own| {
-            format!("{}-- name: my_jobs\n{sql};", own.replace("my_jobs", "renamed"))
+        compile_catalog(Source::List, |item| {
+            format!("{}-- name: my_jobs\n{sql};", item.replace("my_jobs", "renamed"))
         })
     };
     let mut backend = Backend::start(Source::List, JOB_COUNT, &[]);
@@ -514,7 +514,7 @@ fn a_blocked_write_holds_a_count_whose_form_changes_from_or_to_hashed_keys() {
             backend.script.advance_time(SECOND * 2);
             assert_eq!(backend.script.get_result("my_jobs").status, QueryStatus::Current);
             let history = backend.get_history("my_jobs");
-            let mut history = Vec::from_iter(history.iter().map(|own| own.replace('*', "")));
+            let mut history = Vec::from_iter(history.iter().map(|item| item.replace('*', "")));
             history.dedup();
             assert_eq!(history, ["6", expected], "{next}{condition}");
         }
@@ -601,7 +601,7 @@ fn a_derived_query_reports_an_error_only_if_postgres_would() {
         for (query, has_error, rows) in cases {
             let mut backend = Backend::start(source, 3, &[]);
             backend.upgrade_offline(
-                |own| format!("{own}-- name: shares\nSELECT {query};"),
+                |backend| format!("{backend}-- name: shares\nSELECT {query};"),
                 &["shares"],
             );
             backend.connect();

@@ -54,11 +54,13 @@ fn check_released_store(version: &str) {
     script.set_online(true);
     let pushes = filter_pushes(script.connect());
     assert_eq!(
-        Vec::from_iter(pushes.iter().map(|own| (own.first_sequence, own.mutations.len()))),
+        Vec::from_iter(pushes.iter().map(|push| (push.first_sequence, push.mutations.len()))),
         [(5, 4)]
     );
     let subscriptions = &script.hello.as_ref().unwrap().subscriptions;
-    let bases = subscriptions.iter().map(|own| (own.digest.is_some(), own.is_large_set));
+    let bases = subscriptions
+        .iter()
+        .map(|subscription| (subscription.digest.is_some(), subscription.is_large_set));
     assert_eq!(Vec::from_iter(bases), [(true, false), (true, false), (true, true)]);
 }
 

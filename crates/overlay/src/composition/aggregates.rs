@@ -45,7 +45,7 @@ pub(super) fn read_contribution(
     parameters: &[Value],
 ) -> Result<Contribution> {
     let evaluate =
-        |expr: Option<&Expr>| expr.map(|own| tuple.evaluate(own, parameters)).transpose();
+        |expr: Option<&Expr>| expr.map(|expr| tuple.evaluate(expr, parameters)).transpose();
     let mut inputs = aggregate.arguments.iter().chain(&aggregate.filter);
     let mut contribution = Contribution {
         uncertainty: limit_for_list(aggregate, tuple.siblings),
@@ -250,7 +250,7 @@ impl Accumulator {
                 for (index, (value, separator)) in self.inputs.iter_values(group_key).enumerate() {
                     text += match separator.as_deref() {
                         _ if index == 0 => "",
-                        Some(Value::Text(own)) if *value != Value::Null => own,
+                        Some(Value::Text(text)) if *value != Value::Null => text,
                         _ => ", ",
                     };
                     text += format_text(value).as_deref().unwrap_or("null");

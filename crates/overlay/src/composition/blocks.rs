@@ -236,12 +236,13 @@ impl BlockState {
 
 /// Whether the order of `block`, whose tuples have `column_count` values, reads one of several rows.
 fn has_computed_order(block: &Block, column_count: usize) -> bool {
-    let subquery_columns = block.subqueries.iter().map(|own| own.block.columns.len());
-    let aggregate_count = block.grouping.as_ref().map_or(0, |own| own.aggregates.len());
+    let subquery_columns = block.subqueries.iter().map(|subquery| subquery.block.columns.len());
+    let aggregate_count = block.grouping.as_ref().map_or(0, |grouping| grouping.aggregates.len());
     let input_count = match &block.input {
-        BlockInput::Union(blocks) if blocks.iter().any(|own| own.grouping.is_some()) => 0,
+        BlockInput::Union(blocks) if blocks.iter().any(|block| block.grouping.is_some()) => 0,
         _ => column_count - subquery_columns.sum::<usize>() - aggregate_count - block.windows.len(),
     };
-    let is_computed = |expr: &Expr| matches!(expr, Expr::Column(own) if own.column >= input_count);
+    let is_computed =
+        |expr: &Expr| matches!(expr, Expr::Column(column) if column.column >= input_count);
     block.order.iter().any(|item| item.expr.contains(is_computed))
 }

@@ -48,7 +48,8 @@ impl Changes {
         mut convert: impl FnMut(Tuple, bool) -> Result<Option<Tuple>>,
     ) -> Result<Self> {
         let mut convert_list = |tuples: Vec<Tuple>, is_added| {
-            let tuples = tuples.into_iter().filter_map(|own| convert(own, is_added).transpose());
+            let tuples =
+                tuples.into_iter().filter_map(|tuple| convert(tuple, is_added).transpose());
             tuples.collect::<Result<_>>()
         };
         Ok(Self {

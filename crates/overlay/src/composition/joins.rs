@@ -29,11 +29,11 @@ impl Join {
         let join_row = |join: &Self, key: &[u8], row: &Tuple| {
             let mut partners = join.partners.iter_values(key);
             let is_undecided =
-                [key, &[]].iter().any(|&own| join.undecided_partners.contains_key(own));
+                [key, &[]].iter().any(|&item| join.undecided_partners.contains_key(item));
             combine(row.clone(), [partners.next(), partners.next()], is_undecided)
         };
         let mut changed_keys =
-            HashSet::from_iter(partners.iter_tuples().map(|own| own.outer_key.clone()));
+            HashSet::from_iter(partners.iter_tuples().map(|tuple| tuple.outer_key.clone()));
         // The empty key is a prefix of every other.
         if changed_keys.contains(&[][..]) {
             changed_keys.retain(Vec::is_empty);
@@ -127,7 +127,7 @@ impl Join {
         parent_columns: &[usize],
     ) -> Result<Changes> {
         let tuples = matched.iter_tuples().chain(parents.iter_tuples());
-        let keys = HashSet::from_iter(tuples.map(|own| own.encode_columns(key_columns)));
+        let keys = HashSet::from_iter(tuples.map(|tuple| tuple.encode_columns(key_columns)));
         let parents = parents.convert_tuples(|parent, _| {
             Ok(Some(Tuple { outer_key: parent.encode_columns(key_columns), ..parent }))
         })?;
@@ -143,7 +143,7 @@ impl Join {
                 };
                 // Ranks from two parts are not comparable.
                 for &column in
-                    parent_columns.iter().filter(|&&own| parent.values[own] != Value::Unknown)
+                    parent_columns.iter().filter(|&&column| parent.values[column] != Value::Unknown)
                 {
                     row.set_cell(column, parent.get_cell(column));
                 }

@@ -154,7 +154,7 @@ impl Composition {
                 let hashes = HashSet::from_iter(hashes);
                 keys.retain(|key| hashes.contains(&hash_key(key)));
             } else {
-                let states = earlier_parts.into_iter().map(|own| (own, false));
+                let states = earlier_parts.into_iter().map(|earlier_part| (earlier_part, false));
                 for (states, is_required) in states.chain([(self.parts.clone(), true)]) {
                     if !keys.is_empty() {
                         let confirmed_keys =
@@ -233,7 +233,7 @@ impl Composition {
     fn replace_part(&mut self, index: usize, parts: &[PartInput], parameters: &[Value]) -> Changes {
         let PartInput { result, replaced_members, undecided_rows, unlinked_keys, ordinal, .. } =
             &parts[index];
-        let mut others = parts.iter().enumerate().filter(|(own, _)| *own != index);
+        let mut others = parts.iter().enumerate().filter(|(candidate, _)| *candidate != index);
         let is_other_awaiting = others.any(|(_, part)| part.result.is_awaiting_confirmation);
         let mut doubts = BTreeMap::<_, Doubt>::new();
         let get_uncertainty =
@@ -274,7 +274,8 @@ impl Composition {
             changes.added.extend(difference.new.map(|(_, row)| read_row(row, new)));
         }
         if old.doubts != new.doubts {
-            let changed_keys = HashSet::from_iter(changes.iter_tuples().map(|own| own.key.clone()));
+            let changed_keys =
+                HashSet::from_iter(changes.iter_tuples().map(|tuple| tuple.key.clone()));
             let keys = old.doubts.keys().chain(new.doubts.keys());
             let keys = keys.filter(|key| old.doubts.get(*key) != new.doubts.get(*key));
             let keys = HashSet::from_iter(
@@ -318,7 +319,7 @@ impl Composition {
         for (tuples, is_added) in [(&changes.removed, false), (&changes.added, true)] {
             tuples
                 .iter()
-                .for_each(|own| self.pending_tuples.count_change(own.is_pending, is_added));
+                .for_each(|tuple| self.pending_tuples.count_change(tuple.is_pending, is_added));
         }
         changes
     }

@@ -164,8 +164,9 @@ impl Pages {
             let is_held = |row: &&Tuple| row.is_pending && self.held_keys.contains(&row.key);
             return input.added.iter().filter(is_held).cloned().collect();
         }
-        let mut changed_rows = HashMap::from_iter(input.removed.iter().map(|own| (&own.key, None)));
-        changed_rows.extend(input.added.iter().map(|own| (&own.key, Some(own))));
+        let mut changed_rows =
+            HashMap::from_iter(input.removed.iter().map(|item| (&item.key, None)));
+        changed_rows.extend(input.added.iter().map(|item| (&item.key, Some(item))));
         let rows =
             self.output.values().flatten().filter(|old| !self.marked_keys.contains(&old.key));
         let rows = rows.filter_map(|old| {

@@ -204,13 +204,13 @@ impl Tuple {
             return expr.evaluate(&scope).map(Cell::from);
         }
         let (value, is_predicted) =
-            evaluate_field(expr, &scope, &|own| self.predicted_columns.contains(&own.column));
+            evaluate_field(expr, &scope, &|item| self.predicted_columns.contains(&item.column));
         let is_new_key = self.has_new_key(std::slice::from_ref(expr));
         Ok(Cell { value, is_predicted, has_default: self.reads_default(expr), is_new_key })
     }
 
     pub fn reads_default(&self, expr: &Expr) -> bool {
-        !self.default_columns.is_empty() && expr.contains(|own| matches!(own, Expr::Column(own) if self.default_columns.contains(&own.column)))
+        !self.default_columns.is_empty() && expr.contains(|character| matches!(character, Expr::Column(character) if self.default_columns.contains(&character.column)))
     }
 
     /// Equal for two tuples exactly if their `columns` are not distinct.

@@ -34,7 +34,8 @@ impl Visibility {
         changes.removed.retain(|tuple| self.hidden_rows.remove(&tuple.key).is_none());
         if changes.added.iter().any(|tuple| tuple.is_unproven) {
             let shown_keys = HashSet::from_iter(changes.removed.iter().map(|tuple| &tuple.key));
-            let is_hidden = |own: &mut Tuple| own.is_unproven && !shown_keys.contains(&own.key);
+            let is_hidden =
+                |tuple: &mut Tuple| tuple.is_unproven && !shown_keys.contains(&tuple.key);
             let hidden = changes.added.extract_if(.., is_hidden);
             self.hidden_rows.extend(hidden.map(|tuple| (tuple.key.clone(), tuple)));
         }
@@ -55,5 +56,5 @@ impl Visibility {
 pub(super) fn keeps_keys(changes: &Changes) -> bool {
     let removed_keys = HashSet::from_iter(changes.removed.iter().map(|tuple| &tuple.key));
     changes.added.len() == removed_keys.len()
-        && changes.added.iter().all(|own| !own.is_unproven && removed_keys.contains(&own.key))
+        && changes.added.iter().all(|item| !item.is_unproven && removed_keys.contains(&item.key))
 }

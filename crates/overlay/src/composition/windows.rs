@@ -182,8 +182,9 @@ fn compute_outputs(
         WindowFunction::Shift { value, offset, default } => {
             let read_value = |index: usize| {
                 let other =
-                    index.checked_add_signed(*offset as isize).and_then(|own| members.get(own));
-                let (member, expr) = other.map_or((&members[index], default), |own| (own, value));
+                    index.checked_add_signed(*offset as isize).and_then(|item| members.get(item));
+                let (member, expr) =
+                    other.map_or((&members[index], default), |other| (other, value));
                 Ok((member.tuple.evaluate(expr, parameters)?, member.tuple.is_pending))
             };
             (0..members.len()).map(read_value).collect()

@@ -114,12 +114,12 @@ impl Decider<'_> {
 
         let root = get_root();
         let parent_member = self.parent.members.get_row(&root.key);
-        let member = parent_member.and_then(|own| self.query.project_row(own));
+        let member = parent_member.and_then(|member| self.query.project_row(member));
         let is_parent_undecided = self.overlay.is_root_undecided(self.parent_id, &root.key);
         // A row that the parent only retains may stay here too, but it cannot enter.
         let parent_display = self.overlay.queries[&self.parent_id].display.as_ref();
-        let is_stored_by_parent =
-            parent_member.is_none() && parent_display.is_some_and(|own| own.is_retained(&root.key));
+        let is_stored_by_parent = parent_member.is_none()
+            && parent_display.is_some_and(|display| display.is_retained(&root.key));
         let is_parent_retained = is_parent_undecided && is_stored_by_parent;
         let truth = if truth == Truth::True && is_parent_retained { Truth::Unknown } else { truth };
         entry.was_member = member.is_some() || previous.was_shown && previous.was_member;
@@ -147,7 +147,7 @@ impl Decider<'_> {
         entry.is_retained |= is_shown && is_stored_by_parent;
         let corrected_row = parent_member
             .filter(|_| is_shown && is_disputed)
-            .and_then(|own| self.correct_row(&root, own));
+            .and_then(|member| self.correct_row(&root, member));
         let source_row = corrected_row.as_ref().map_or(source_row, |row| self.query.bind_row(row));
         entry.row = is_shown.then(|| source_row.create_entry());
         if corrected_row.is_some() {
@@ -172,12 +172,12 @@ impl Decider<'_> {
         let ordinal = self.parent.members.progress.ordinal;
         let plan = &self.query.plan;
         let inputs = Reads::new(
-            plan.sources[0].filter.iter().chain(plan.fields.iter().map(|own| &own.expr)),
+            plan.sources[0].filter.iter().chain(plan.fields.iter().map(|field| &field.expr)),
         );
         let mut fields =
-            inputs.columns.iter().filter_map(|own| self.query.parent_indexes[own.column]);
+            inputs.columns.iter().filter_map(|column| self.query.parent_indexes[column.column]);
         (!outdated_fields.is_empty()
-            && !fields.any(|own| outdated_fields.contains(&own))
+            && !fields.any(|field| outdated_fields.contains(&field))
             && find_newest_truth(self.parent, self.composed?, ordinal, &root.key, Standard::Strict)
                 == Truth::True)
             .then(|| evaluator.create_row())
@@ -188,7 +188,7 @@ impl Decider<'_> {
         let plan = &self.query.plan;
         let sort_values = plan.order.iter().map(|key| &plan.fields[key.index].expr);
         let columns = Reads::new(plan.sources[0].filter.iter().chain(sort_values)).columns;
-        let fields = columns.iter().filter_map(|own| self.query.parent_indexes[own.column]);
+        let fields = columns.iter().filter_map(|column| self.query.parent_indexes[column.column]);
         let is_known = |&field: &usize| {
             !parent_row.is_predicted(field) && !is_unknown(&parent_row.get_fields()[field])
         };
@@ -221,9 +221,9 @@ impl Decider<'_> {
         let (log, parent) = (self.parent.log, self.parent.query);
         let is_rolled_back = log.list_rejections_after(self.rejected_id).into_iter().any(|id| {
             // A later write to the root may have computed a value from the rejected one.
-            let is_affected = |own: &MutationId| {
-                *own == id
-                    || self.parent.range.rebase.mutations.get(own).is_some_and(|later| {
+            let is_affected = |mutation_id: &MutationId| {
+                *mutation_id == id
+                    || self.parent.range.rebase.mutations.get(mutation_id).is_some_and(|later| {
                         later.writes.iter_row(root).any(|write| {
                             write
                                 .assignments
@@ -241,13 +241,13 @@ impl Decider<'_> {
             return false;
         }
         let earlier = previous.entry.map(|earlier| self.query.bind_row(&earlier.parent_row));
-        let writes = log.iter_after(previous.shown_id).flat_map(|own| own.writes.iter_row(root));
+        let writes = log.iter_after(previous.shown_id).flat_map(|item| item.writes.iter_row(root));
         let assignments = writes.flat_map(|write| &write.assignments);
         let assigned_columns = Vec::from_iter(assignments.map(|assignment| assignment.0));
         let is_written = |column: usize| {
             let inputs = self.query.parent_indexes[column]
                 .into_iter()
-                .flat_map(|own| &parent.field_reads[own].columns);
+                .flat_map(|item| &parent.field_reads[item].columns);
             let mut root_inputs = inputs.filter(|input| input.source == 0);
             earlier.as_ref().is_some_and(|earlier| earlier.values[column] != row.values[column])
                 || root_inputs
@@ -256,7 +256,7 @@ impl Decider<'_> {
         self.query.plan.sources[0].filter.iter().zip(row.test_conjuncts()).any(
             |(conjunct, truth)| {
                 truth == Truth::NotTrue
-                    && Reads::new([conjunct]).columns.iter().any(|own| is_written(own.column))
+                    && Reads::new([conjunct]).columns.iter().any(|column| is_written(column.column))
             },
         )
     }

@@ -77,14 +77,14 @@ impl DerivedQuery {
     /// `entry` is `None` if the filter is unknown. After a pending write, an error is only a prediction.
     pub fn find_error(&self, parent_row: &Row, entry: Option<&Row>) -> Option<RowError> {
         if parent_row.has_pending_writes()
-            || entry.is_some_and(|own| !own.get_fields().contains(&Value::Unknown))
+            || entry.is_some_and(|entry| !entry.get_fields().contains(&Value::Unknown))
         {
             return None;
         }
         let (plan, row) = (&self.plan, self.bind_row(parent_row));
         let find_error = |expr: &Expr| {
             let error = expr.evaluate(&row.get_scope()).err();
-            error.filter(|own| *own != EvaluationError::Unpredictable)
+            error.filter(|error| *error != EvaluationError::Unpredictable)
         };
         let Some(_) = entry else {
             let error = plan.sources[0].filter.iter().find_map(find_error)?;
@@ -95,7 +95,7 @@ impl DerivedQuery {
                 || plan.order.iter().any(|key| key.index == index);
             Some(RowError { error: find_error(&field.expr)?, affects_other_rows })
         });
-        errors.max_by_key(|own| own.affects_other_rows)
+        errors.max_by_key(|error| error.affects_other_rows)
     }
 
     pub fn get_plan(&self) -> &Arc<QueryPlan> {
@@ -128,14 +128,14 @@ impl SourceRow<'_> {
 
     fn is_predicted(&self, column: ColumnRef) -> bool {
         self.query.parent_indexes[column.column]
-            .is_some_and(|own| self.parent_row.is_predicted(own))
+            .is_some_and(|parent_index| self.parent_row.is_predicted(parent_index))
     }
 
     /// The truth of each conjunct of the filter.
     fn test_conjuncts(&self) -> impl Iterator<Item = Truth> {
         let conjuncts = self.query.plan.sources[0].filter.iter();
         conjuncts.map(|expr| match self.parent_row.has_pending_writes() {
-            true => test_conjunct(expr, &self.get_scope(), &|own| self.is_predicted(own)),
+            true => test_conjunct(expr, &self.get_scope(), &|item| self.is_predicted(item)),
             // Its ranks are PostgreSQL's, and a change of case is exact or unknown.
             false => get_truth(&evaluate_or_unknown(expr, &self.get_scope())),
         })
@@ -157,7 +157,7 @@ impl SourceRow<'_> {
             (Vec::with_capacity(plan.fields.len()), Vec::new());
         for (index, field) in plan.fields.iter().enumerate() {
             let (value, is_predicted) =
-                evaluate_field(&field.expr, &self.get_scope(), &|own| self.is_predicted(own));
+                evaluate_field(&field.expr, &self.get_scope(), &|item| self.is_predicted(item));
             values.push(value);
             predicted_fields
                 .extend((is_predicted && parent_row.has_pending_writes()).then_some(index));
@@ -172,10 +172,10 @@ impl SourceRow<'_> {
         let has_default = |expr: &Expr| {
             let Expr::Column(column) = expr else { return false };
             self.query.parent_indexes[column.column]
-                .is_some_and(|own| parent_row.get_assumed_fields().contains(&own))
+                .is_some_and(|parent_index| parent_row.get_assumed_fields().contains(&parent_index))
         };
         let assumed_fields = (0..plan.fields.len())
-            .filter(|&own| is_pending && plan.fields[own].expr.contains(has_default));
+            .filter(|&index| is_pending && plan.fields[index].expr.contains(has_default));
         Arc::new(
             row.with_predicted_fields(predicted_fields)
                 .with_assumed_fields(assumed_fields.collect()),

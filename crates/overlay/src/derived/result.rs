@@ -71,7 +71,7 @@ impl DerivedResult {
         let mut window =
             query.plan.limit.map(|limit| Window::new(limit as usize, RowList::default()));
         for key in std::mem::take(&mut stored_rows.overflow) {
-            window.iter_mut().for_each(|own| own.add_overflow(Key::from_slice(&key)));
+            window.iter_mut().for_each(|item| item.add_overflow(Key::from_slice(&key)));
         }
         Self {
             query,
@@ -165,8 +165,8 @@ impl DerivedResult {
     pub fn get_error(&self) -> Option<&EvaluationError> {
         let mut errors = self.errors.iter();
         errors
-            .find(|(key, own)| own.affects_other_rows || self.is_shown(key))
-            .map(|(_, own)| &own.error)
+            .find(|(key, item)| item.affects_other_rows || self.is_shown(key))
+            .map(|(_, item)| &item.error)
     }
 
     /// Whether the last result has the row of the entry `key`. False for a count.
@@ -177,7 +177,7 @@ impl DerivedResult {
 
     /// The retained rows with a write since the last result. It can take one out without changing its values.
     fn list_rewritten_keys(&self, log: &Log) -> Vec<Key> {
-        let Some(last) = self.last.as_ref().filter(|own| own.shown_id < log.get_last_id()) else {
+        let Some(last) = self.last.as_ref().filter(|last| last.shown_id < log.get_last_id()) else {
             return Vec::new();
         };
         let is_written = |key: &&Key| {
@@ -272,7 +272,7 @@ impl DerivedResult {
                 && row.is_some_and(|row| can_displace_rows(plan, row));
             window.set_position_proven(
                 &key,
-                entry.as_ref().is_none_or(|own| own.proof != Proof::Missing),
+                entry.as_ref().is_none_or(|entry| entry.proof != Proof::Missing),
             );
             window.replace_row(plan, &key, old_row, was_shown, row, is_displacing);
         }

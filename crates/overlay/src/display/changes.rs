@@ -58,8 +58,11 @@ impl Display {
 
     /// A large set's entry of `table` can have the link from a written row with a hashed key to a root.
     pub fn record_loaded_entries(&mut self, table: TableId) {
-        let is_read =
-            self.query.unhashed.iter().any(|own| own.sources.len() > 1 && own.reads_table(table));
+        let is_read = self
+            .query
+            .unhashed
+            .iter()
+            .any(|item| item.sources.len() > 1 && item.reads_table(table));
         self.changes.is_total |= self.has_hashed_write && is_read;
     }
 
@@ -196,11 +199,11 @@ impl Display {
                         && query.iter_sources(row.table).all(is_never_match);
                 if !is_inert || changed_rows.has_lookups {
                     // The image of a subquery's row can link a member to a written row below it.
-                    let has_written_child = query.sources.iter().any(|own| {
-                        let parent = &query.sources[own.parent];
+                    let has_written_child = query.sources.iter().any(|source| {
+                        let parent = &query.sources[source.parent];
                         parent.kind == Some(LinkKind::Subquery)
                             && parent.table.id == row.table
-                            && log.is_table_written(own.table.id, rows.range.watermark)
+                            && log.is_table_written(source.table.id, rows.range.watermark)
                     });
                     let is_targeted = state.is_written
                         || previous.is_written
@@ -234,8 +237,9 @@ impl Display {
         environment: &Environment<'a>,
     ) -> impl Iterator<Item = &'a Members> {
         let memberships = environment.memberships.iter().copied();
-        memberships
-            .filter(|own| own.query.sources.iter().any(|own| self.is_evidence_table(own.table.id)))
+        memberships.filter(|membership| {
+            membership.query.sources.iter().any(|source| self.is_evidence_table(source.table.id))
+        })
     }
 
     fn is_evidence_table(&self, table: TableId) -> bool {
@@ -257,7 +261,7 @@ impl Display {
                     members.progress.ordinal.min(log.newest_image_ordinal.saturating_add(1));
                 let sources = members.query.sources.iter().enumerate();
                 let change_count: u64 = (sources
-                    .filter(|(_, own)| self.is_evidence_table(own.table.id)))
+                    .filter(|(_, item)| self.is_evidence_table(item.table.id)))
                 .map(|(source, _)| members.change_counts.get_count(source))
                 .sum();
                 let identity = (Arc::as_ptr(&members.query), change_count, members.is_exhaustive);
@@ -292,13 +296,13 @@ impl Display {
             self.window.iter().filter(|_| !self.entries.is_empty() && self.link_version > 0);
         let displacing = windows.clone().flat_map(|window| window.iter_displacing_rows());
         // While writes may remove any row, the LIMIT cuts none of these.
-        let entering = (windows.clone().filter(|_| self.unplaced_writes.may_remove_rows()))
+        let entering = (windows.clone().filter(|_| self.unknown_target_writes.may_remove_rows()))
             .flat_map(|window| window.iter_unordered_rows())
             .filter(|row| self.find_shown_row(None, Some(row)).is_none());
         (displacing.chain(entering).map(|row| get_root_key(&self.query, row)))
             .chain(windows.flat_map(|window| window.iter_shown_roots().cloned()))
             .filter(|key| {
-                self.entries.get(key).is_some_and(|own| own.link_version < self.link_version)
+                self.entries.get(key).is_some_and(|entry| entry.link_version < self.link_version)
             })
             .collect()
     }
@@ -360,7 +364,7 @@ impl Display {
         let is_linked = |row: &RowId| self.query.iter_sources(row.table).any(|source| source > 0);
         self.link_version += u64::from(changes.rows.iter().any(is_linked));
         if has_new_evidence {
-            changes.rows.extend(self.unplaced_writes.evidence_rows.iter().cloned());
+            changes.rows.extend(self.unknown_target_writes.evidence_rows.iter().cloned());
         }
     }
 }

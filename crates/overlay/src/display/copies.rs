@@ -38,7 +38,7 @@ pub(super) fn collect_data(rows: &QueryRows, row: &RowId) -> Vec<(usize, Datum)>
     let mut data = Vec::new();
     for position in rows.memberships.chunk_by(|left, right| left.progress == right.progress) {
         let images =
-            position.iter().copied().filter(is_usable).filter_map(|own| own.get_image(row).0);
+            position.iter().copied().filter(is_usable).filter_map(|item| item.get_image(row).0);
         let image = Image::merge_all(images);
         if image.is_some() {
             let range = rows.log.get_range(position[0].progress.watermark);
@@ -85,7 +85,7 @@ impl NewestValues {
     /// Drops the values up to `ordinal`, which precede a change of the row.
     pub fn forget_through(&mut self, ordinal: u64) {
         let mut image = Image::default();
-        for (column, datum) in self.image.iter_known().filter(|(_, own)| own.ordinal > ordinal) {
+        for (column, datum) in self.image.iter_known().filter(|(_, item)| item.ordinal > ordinal) {
             image.set_datum(column, datum.clone());
         }
         (self.image, self.outdated_ordinal) = (image, self.outdated_ordinal.max(Some(ordinal)));

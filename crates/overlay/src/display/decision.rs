@@ -39,16 +39,22 @@ impl Previous<'_> {
     /// The rows on which the last decision depended. An entry from the store has none.
     pub fn list_input_rows(&self) -> Vec<RowId> {
         let entries = self.entry.iter();
-        entries.flat_map(|own| own.written_rows.iter().chain(&own.watched_rows)).cloned().collect()
+        entries
+            .flat_map(|entry| entry.written_rows.iter().chain(&entry.watched_rows))
+            .cloned()
+            .collect()
     }
 
     /// The age of the values that `row` has of `source`.
     pub fn get_value_ordinals(&self, source: usize) -> ValueOrdinals {
         let ordinals = self.entry.map_or(&[][..], |entry| &entry.value_ordinals);
         let is_confirmed = self.member.is_some()
-            && (source == 0 || self.entry.is_none_or(|own| !own.has_changed_link));
-        let own = ordinals.get(source).copied().unwrap_or_default();
-        ValueOrdinals { newest: own.newest.max(if is_confirmed { self.ordinal } else { 0 }), ..own }
+            && (source == 0 || self.entry.is_none_or(|entry| !entry.has_changed_link));
+        let ordinal = ordinals.get(source).copied().unwrap_or_default();
+        ValueOrdinals {
+            newest: ordinal.newest.max(if is_confirmed { self.ordinal } else { 0 }),
+            ..ordinal
+        }
     }
 }
 
@@ -94,8 +100,8 @@ impl<'a> Decider<'a> {
         };
         let (member, ordinal) = (entry.member.as_ref(), self.rows.members.progress.ordinal);
         let stored = Previous { entry: Some(&entry), member, row: Some(row), recent, ordinal };
-        let is_different = |own: &PendingEntry| {
-            own.row.as_ref().is_some_and(|own| own.get_fields() != row.get_fields())
+        let is_different = |entry: &PendingEntry| {
+            entry.row.as_ref().is_some_and(|candidate| candidate.get_fields() != row.get_fields())
         };
         Some(self.decide_from(key, &stored).filter(is_different).unwrap_or(entry))
     }
@@ -153,7 +159,7 @@ impl<'a> Decider<'a> {
                     || member.is_some() && self.was_shown_with_rejected_writes(&evaluator))
                 && !self.has_hashed_removal
                 && entry.history.is_none()
-                && previous.entry.is_none_or(|own| own.history.is_none())
+                && previous.entry.is_none_or(|entry| entry.history.is_none())
         });
         let resumed_row =
             resumed_row.or_else(|| self.resume_written_row(key, &evaluator, previous));
@@ -276,17 +282,18 @@ impl<'a> Decider<'a> {
         let (QueryRows { query, members, log, range, .. }, disputed_rows) =
             (self.rows, &evaluator.inputs.disputed_rows);
         let is_unaffected = |(_, row): &(usize, RowId)| {
-            log.iter_rollbacks(row, range).all(|own| own.keeps_conditions(query, row))
+            log.iter_rollbacks(row, range).all(|rollback| rollback.keeps_conditions(query, row))
         };
         let (root, decided_id) = (self.get_root_id(key), self.environment.decided_id);
         // A write that was made after a rejection has kept no row at it.
         let precedes_rejection = |id: &MutationId| {
             let mut disputes = disputed_rows.iter().map(|(_, row)| self.rows.find_dispute(row));
-            log.get_mutation(*id).is_some_and(|own| disputes.any(|id| Some(own.decided_id) < id))
+            log.get_mutation(*id)
+                .is_some_and(|mutation| disputes.any(|id| Some(mutation.decided_id) < id))
         };
         let may_have_been_shown = self.is_resumed
             && !self.has_hashed_removal
-            && previous.entry.is_none_or(|own| own.history.is_none())
+            && previous.entry.is_none_or(|entry| entry.history.is_none())
             && !disputed_rows.is_empty()
             && disputed_rows.iter().all(is_unaffected)
             && log.get_stored_write_ids(&root, decided_id).iter().any(precedes_rejection)
@@ -314,9 +321,10 @@ impl<'a> Decider<'a> {
             let ids = log.get_stored_write_ids(row, range.watermark);
             let mutations = ids.iter().filter_map(|&id| log.get_mutation(id));
             let mut is_tested = false;
-            for write in mutations.flat_map(|own| own.writes.iter_row(row)) {
+            for write in mutations.flat_map(|mutation| mutation.writes.iter_row(row)) {
                 write.apply_to_image(&mut image);
-                let is_assigned = |column| write.assignments.iter().any(|own| own.0 == column);
+                let is_assigned =
+                    |column| write.assignments.iter().any(|assignment| assignment.0 == column);
                 let compiled = &query.sources[*source];
                 let order_columns =
                     compiled.order_columns.iter().filter(|_| query.plan.limit.is_some());
@@ -341,7 +349,7 @@ impl<'a> Decider<'a> {
         // An entry from the store has no inputs.
         let stored = previous.entry.filter(|entry| entry.written_rows.is_empty());
         self.rows.log.visible_id.is_some()
-            && stored.is_some_and(|own| own.history.is_some() && own.row.is_none())
+            && stored.is_some_and(|stored| stored.history.is_some() && stored.row.is_none())
     }
 
     fn has_copied_link(&self, key: &Key) -> bool {
@@ -394,7 +402,7 @@ impl<'a> Decider<'a> {
                 prover.test_partner(*source, &row.key).after == Truth::True
             };
             let mut snapshots =
-                self.snapshots.iter().take_while(|own| own.progress.ordinal >= ordinal);
+                self.snapshots.iter().take_while(|snapshot| snapshot.progress.ordinal >= ordinal);
             *image_ordinal < ordinal
                 && !self.environment.memberships.iter().any(is_origin)
                 && !snapshots.any(is_proof)
@@ -406,7 +414,8 @@ impl<'a> Decider<'a> {
     fn may_rest_on_set(&self, evaluator: &Evaluator) -> bool {
         let mut partners = evaluator.inputs.partner_ordinals.iter();
         partners.any(|(_, row, image_ordinal)| {
-            let mut sets = self.environment.memberships.iter().filter(|own| own.is_partial);
+            let mut sets =
+                self.environment.memberships.iter().filter(|membership| membership.is_partial);
             *image_ordinal < self.rows.members.progress.ordinal
                 && sets.any(|set| set.query.sources[0].table.id == row.table)
         })
@@ -466,7 +475,7 @@ impl<'a> Decider<'a> {
     pub fn get_retention_snapshot(&self) -> &'a Snapshot<'a> {
         let mut snapshots = self.retention_snapshots.iter();
         snapshots
-            .find(|own| own.progress == self.rows.members.progress)
+            .find(|snapshot| snapshot.progress == self.rows.members.progress)
             .unwrap_or(self.own_snapshot)
     }
 
@@ -501,7 +510,7 @@ impl<'a> Decider<'a> {
         let mut truth = if is_trusted { Truth::True } else { Truth::Unknown };
         // The estimate may still lack what disproved the root.
         if !is_trusted
-            || previous.entry.is_some_and(|own| own.row.is_none() && own.history.is_some())
+            || previous.entry.is_some_and(|entry| entry.row.is_none() && entry.history.is_some())
         {
             let prove = |prover: &mut Prover| {
                 prover.assumes_links = false;
@@ -717,9 +726,13 @@ impl<'a> Decider<'a> {
             .rows
             .log
             .iter_rollbacks(row, &self.rows.range)
-            .flat_map(|own| own.writes.iter_row(row));
-        let is_tested =
-            |column: usize| self.rows.query.iter_predicate_columns(source).any(|own| own == column);
+            .flat_map(|rollback| rollback.writes.iter_row(row));
+        let is_tested = |column: usize| {
+            self.rows
+                .query
+                .iter_predicate_columns(source)
+                .any(|predicate_column| predicate_column == column)
+        };
         // The rollback of other columns of a partner or a witness brings no row back.
         source > 0
             && writes.all(|write| {
@@ -737,7 +750,7 @@ impl<'a> Decider<'a> {
         let ids = log.get_write_ids(row, self.rows.find_dispute(row).unwrap_or(MutationId::MAX));
         let mutations = (ids.iter().filter(|id| !rebase.rolled_back_ids.contains(id)))
             .filter_map(|id| rebase.mutations.get(id).or(log.get_mutation(*id)));
-        let writes = mutations.flat_map(|own| own.writes.iter_row(row));
+        let writes = mutations.flat_map(|mutation| mutation.writes.iter_row(row));
         [Presence::Absent, Presence::Present].into_iter().all(|presence| {
             let mut image = Image::new(presence);
             for write in writes.clone() {
@@ -772,7 +785,7 @@ impl<'a> Decider<'a> {
             .rows
             .log
             .iter_rollbacks(row, &self.rows.range)
-            .flat_map(|own| own.writes.iter_row(row));
+            .flat_map(|rollback| rollback.writes.iter_row(row));
         writes.filter(|write| write.action == Action::Update).any(|write| {
             let mut image = Image::default();
             write.apply_to_image(&mut image);

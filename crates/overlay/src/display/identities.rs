@@ -74,7 +74,7 @@ impl Identities {
         let linked_rows = QueryRows::new(rows.members, rows.log, &[]).with_peers(peers);
         let mut roots = AffectedRoots::default();
         let mutations = rows.log.iter_after(rows.range.watermark).take_while(|_| is_total);
-        for row in mutations.flat_map(|own| own.iter_written_rows()).chain(changed_rows) {
+        for row in mutations.flat_map(|mutation| mutation.iter_written_rows()).chain(changed_rows) {
             if linked_rows.is_targeted(row) {
                 roots.add_row(&linked_rows, row, None);
             } else if row.table == table && is_linked_root(&linked_rows, &row.key) {
@@ -149,8 +149,9 @@ impl Identities {
         prover.assumes_links = false;
         let mut truth = prover.test_root(key).after;
         if truth == Truth::Unknown {
-            let mut lists = (snapshot.get_memberships().iter()).filter(|own| {
-                !own.is_partial && have_equal_predicates(&own.query, unhashed.rows.query)
+            let mut lists = (snapshot.get_memberships().iter()).filter(|membership| {
+                !membership.is_partial
+                    && have_equal_predicates(&membership.query, unhashed.rows.query)
             });
             let find_truth = |list: &&Members| match list.get_row(key) {
                 Some(_) => Some(Truth::True),

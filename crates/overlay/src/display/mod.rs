@@ -4,13 +4,13 @@ mod changes;
 mod copies;
 mod decision;
 mod entry;
-mod gate;
 mod identities;
 mod retained;
 mod retention;
+mod transition;
 pub(crate) mod undecided;
 mod unhashed;
-mod unplaced;
+mod unknown_targets;
 mod values;
 mod watchers;
 mod window;
@@ -24,11 +24,11 @@ use muster_plan::Output;
 
 use self::decision::{Decider, Previous};
 pub(crate) use self::entry::PendingEntry;
-pub(crate) use self::gate::Transition;
 use self::identities::Identities;
 pub(crate) use self::retained::RetainedRows;
+pub(crate) use self::transition::Transition;
 use self::unhashed::Unhashed;
-use self::unplaced::UnplacedWrites;
+use self::unknown_targets::WritesWithUnknownTargets;
 use self::watchers::Watchers;
 pub(crate) use self::window::{Window, WindowRows, can_displace_rows};
 use crate::compiled::CompiledQuery;
@@ -92,7 +92,7 @@ pub(crate) struct Display {
     origin_tables: HashSet<TableId>,
     undecided_count: usize,
     omitted_count: usize,
-    unplaced_writes: UnplacedWrites,
+    unknown_target_writes: WritesWithUnknownTargets,
     identities: Identities,
     /// The members and the rows of `entries`, whatever the LIMIT. Empty for a count.
     rows: RowList,
@@ -144,7 +144,7 @@ impl Display {
             origin_tables: HashSet::default(),
             undecided_count: 0,
             omitted_count: 0,
-            unplaced_writes: UnplacedWrites::default(),
+            unknown_target_writes: WritesWithUnknownTargets::default(),
             identities: Identities::default(),
             window: plan.limit.map(|limit| Window::new(limit as usize, rows.clone())),
             moved_up_keys: Vec::new(),
@@ -183,8 +183,10 @@ impl Display {
     }
 
     pub fn list_replaced_members(&self) -> RowList {
-        let entries =
-            self.entries.values().filter(|own| own.row.iter().all(|row| row.has_pending_writes()));
+        let entries = self
+            .entries
+            .values()
+            .filter(|entry| entry.row.iter().all(|row| row.has_pending_writes()));
         let mut members = Vec::from_iter(entries.filter_map(|entry| entry.member.clone()));
         members.sort_unstable_by(|left, right| left.get_sort_key().cmp(right.get_sort_key()));
         members.into_iter().collect()
@@ -197,7 +199,7 @@ impl Display {
                 || self.has_hashed_write
                 || entry.written_rows.iter().any(&is_relinked)
         };
-        let rows = self.entries.values().filter(is_unlinked).filter_map(|own| own.row.as_ref());
+        let rows = self.entries.values().filter(is_unlinked).filter_map(|entry| entry.row.as_ref());
         rows.filter(|row| row.has_pending_writes()).map(|row| row.get_key().to_vec()).collect()
     }
 
@@ -232,7 +234,7 @@ impl Display {
             && !is_resumed
             && (self.evidence_version.get() == evidence_version
                 || self.entries.is_empty()
-                    && self.unplaced_writes.evidence_rows.is_empty()
+                    && self.unknown_target_writes.evidence_rows.is_empty()
                     && !self.has_hashed_write);
         if is_valid {
             self.evidence_version.set(evidence_version);
@@ -254,18 +256,22 @@ impl Display {
         let unhashed_members = members
             .create_unhashed()
             .filter(|_| self.query.is_written(rows.log, rows.range.watermark));
-        let unhashed_rows =
-            unhashed_members.as_ref().map(|own| QueryRows::new(own, rows.log, rows.memberships));
-        let unhashed_snapshots =
-            unhashed_rows.as_ref().map(|own| Snapshot::group_by_position(own, rows.memberships));
+        let unhashed_rows = unhashed_members
+            .as_ref()
+            .map(|member| QueryRows::new(member, rows.log, rows.memberships));
+        let unhashed_snapshots = unhashed_rows
+            .as_ref()
+            .map(|unhashed_row| Snapshot::group_by_position(unhashed_row, rows.memberships));
         let unhashed_decider =
             unhashed_rows.as_ref().zip(unhashed_snapshots.as_ref()).map(|(rows, snapshots)| {
                 Decider {
                     has_hashed_removal: false,
                     environment,
                     rows,
-                    own_snapshot: (snapshots.iter().find(|own| own.progress == members.progress))
-                        .expect("the environment has the query's own membership"),
+                    own_snapshot: (snapshots
+                        .iter()
+                        .find(|snapshot| snapshot.progress == members.progress))
+                    .expect("the environment has the query's own membership"),
                     snapshots,
                     retention_snapshots: snapshots,
                     unhashed: None,
@@ -284,7 +290,7 @@ impl Display {
             };
             let has_left = |key: &Key| {
                 let retention = self.entries.get(key).and_then(PendingEntry::get_retention);
-                retention.is_some_and(|own| own.was_member)
+                retention.is_some_and(|retention| retention.was_member)
             };
             let is_total = changes.is_total || changes.has_new_evidence;
             let keys = identities.update(
@@ -311,8 +317,8 @@ impl Display {
             is_resumed: changes.is_resumed,
             resumed_id: changes.resumed_id,
         };
-        let had_removal = self.unplaced_writes.may_remove_rows();
-        self.unplaced_writes.update(
+        let had_removal = self.unknown_target_writes.may_remove_rows();
+        self.unknown_target_writes.update(
             &rows,
             unhashed_rows.as_ref(),
             decider.get_current_snapshot(),
@@ -321,11 +327,12 @@ impl Display {
         );
         let has_hashed_write = self.query.is_hashed_table_written(rows.log, rows.range.watermark);
         self.has_hashed_write = has_hashed_write;
-        decider.has_hashed_removal = has_hashed_write && self.unplaced_writes.may_remove_rows();
+        decider.has_hashed_removal =
+            has_hashed_write && self.unknown_target_writes.may_remove_rows();
         // `identities` has the roots that the links lead to.
         let is_hashed_link = |row: &RowId| {
             self.query.hashed_tables.contains(&row.table)
-                && unhashed_rows.as_ref().is_none_or(|own| own.may_affect_any_root(row))
+                && unhashed_rows.as_ref().is_none_or(|rows| rows.may_affect_any_root(row))
         };
         if decider.has_hashed_removal != (had_removal && has_hashed_write)
             || changes.rows.iter().any(is_hashed_link)
@@ -363,7 +370,8 @@ impl Display {
         let has_advanced =
             self.evidence_version.get() != environment.evidence_version && !is_write_step;
         // Since the query was closed, newer values may have moved an undecided row before shown members.
-        let is_behind = snapshots.iter().any(|own| own.progress.ordinal > members.progress.ordinal);
+        let is_behind =
+            snapshots.iter().any(|snapshot| snapshot.progress.ordinal > members.progress.ordinal);
         if let Some(window) = self.window.as_mut().filter(|_| changes.is_resumed && is_behind) {
             window.assume_members_shown(members);
         }
@@ -416,7 +424,7 @@ impl Display {
             return Vec::new();
         };
         let is_shown = |row: &&Arc<Row>| {
-            shown.find_row(row.get_sort_key()).is_some_and(|own| !own.has_pending_writes())
+            shown.find_row(row.get_sort_key()).is_some_and(|row| !row.has_pending_writes())
         };
         let spare_rows = members.iter_rows().skip(limit as usize).take(self.entries.len());
         spare_rows.filter(is_shown).map(|row| get_root_key(&self.query, row)).collect()
@@ -436,14 +444,14 @@ impl Display {
             self.entries
                 .get_mut(key)
                 .into_iter()
-                .for_each(|own| own.link_version = self.link_version);
+                .for_each(|item| item.link_version = self.link_version);
             return;
         }
         let (QueryRows { members, log, range, .. }, entry) = (decider.rows, self.entries.get(key));
         let history =
             entry.and_then(|entry| entry.history.as_ref()).filter(|_| self.result.is_none());
         let recent = RecentChanges {
-            shown_id: history.map_or(self.shown_id, |own| own.shown_id),
+            shown_id: history.map_or(self.shown_id, |history| history.shown_id),
             rollbacks,
         };
         let (row, ordinal) = (self.find_shown_row(entry, member), self.shown_ordinal);
@@ -453,7 +461,7 @@ impl Display {
         let was_shown = previous.row.is_some();
         self.has_lost_row |= was_shown
             && members.get_row(key).is_none()
-            && entry.as_ref().is_none_or(|own| own.row.is_none());
+            && entry.as_ref().is_none_or(|entry| entry.row.is_none());
         self.replace_entry(key, member, members.get_row(key), was_shown, entry);
     }
 
@@ -483,14 +491,14 @@ impl Display {
         let old_entry = self.entries.remove(key);
         let old_row = old_entry.as_ref().map_or(old_member, |entry| entry.row.as_ref());
         // Every later result would have to compare an equal copy with the row that it shares.
-        if let Some((row, old)) = entry.as_mut().and_then(|own| own.row.as_mut()).zip(old_row)
+        if let Some((row, old)) = entry.as_mut().and_then(|entry| entry.row.as_mut()).zip(old_row)
             && row.has_pending_writes()
             && row == old
         {
             row.clone_from(old);
         }
-        let [old_watched, watched] =
-            [&old_entry, &entry].map(|own| own.as_ref().map_or(&[][..], |own| &own.watched_rows));
+        let [old_watched, watched] = [&old_entry, &entry]
+            .map(|element| element.as_ref().map_or(&[][..], |item| &item.watched_rows));
         self.watchers.replace_rows(key, old_watched, watched);
         let row = entry.as_ref().map_or(member, |entry| entry.row.as_ref());
         let plan = &self.query.plan;
@@ -534,7 +542,7 @@ impl Display {
             self.is_history_changed |= entry.history.is_some();
             let query = self.query.unhashed.as_ref().unwrap_or(&self.query);
             let tables = entry.watched_rows.iter().map(|row| row.table);
-            self.origin_tables.extend(tables.filter(|&own| !query.reads_table(own)));
+            self.origin_tables.extend(tables.filter(|&table| !query.reads_table(table)));
             self.evidence_roots.extend(entry.depends_on_evidence.then(|| key.clone()));
             self.hidden_roots
                 .extend((entry.is_undecided && entry.row.is_none()).then(|| key.clone()));
@@ -557,7 +565,7 @@ impl Display {
             is_complete: members.is_exhaustive,
             has_more_rows: !members.is_exhaustive,
             is_awaiting_confirmation: self.undecided_count > 0
-                || !self.unplaced_writes.is_empty()
+                || !self.unknown_target_writes.is_empty()
                 || self.query.is_hashed_table_written(rows.log, members.progress.watermark),
         };
         if let Output::Groups { .. } = plan.output {
@@ -566,7 +574,7 @@ impl Display {
         } else if let Some(window) = &mut self.window {
             let advanced_from =
                 self.result.as_ref().filter(|_| has_advanced).map(|result| &result.rows);
-            let may_remove_rows = self.unplaced_writes.may_remove_rows();
+            let may_remove_rows = self.unknown_target_writes.may_remove_rows();
             let table = self.query.sources[0].table.id;
             let window_rows = WindowRows {
                 plan,
@@ -576,7 +584,7 @@ impl Display {
                 find_row: &|key| {
                     self.entries
                         .get(key)
-                        .map_or_else(|| members.get_row(key), |own| own.row.as_ref())
+                        .map_or_else(|| members.get_row(key), |entry| entry.row.as_ref())
                 },
                 is_written: &|key| {
                     identities.find_real_key(key).is_some()

@@ -155,25 +155,28 @@ impl RetainedRows {
                 successor.plan.sources[0].table.columns.iter().zip(&new.table.columns)
             {
                 // A pending row need not pass the filter that would imply a constant.
-                let mut value =
-                    match old.table.find_plan_column(number).map(|own| &old.origins[own]) {
-                        Some(Origin::Field(field)) if !row.predicted_fields.contains(field) => {
-                            row.fields[*field].clone()
-                        }
-                        _ if state.get_write_id(number) > 0 => {
-                            state.get_value(number, Phase::After).clone()
-                        }
-                        _ => Value::Unknown,
-                    };
+                let mut value = match old
+                    .table
+                    .find_plan_column(number)
+                    .map(|plan_column| &old.origins[plan_column])
+                {
+                    Some(Origin::Field(field)) if !row.predicted_fields.contains(field) => {
+                        row.fields[*field].clone()
+                    }
+                    _ if state.get_write_id(number) > 0 => {
+                        state.get_value(number, Phase::After).clone()
+                    }
+                    _ => Value::Unknown,
+                };
                 convert_value(&mut value, &column.value_type);
                 values.set_datum(number, Datum::new(value, 0));
             }
             !indexes.iter().any(|&index| {
                 let mut columns = new.filter_reads[index].columns.iter();
-                columns.any(|&own| state.get_write_id(successor.get_column_number(own)) > 0)
-                    && successor
-                        .test_filter_conjuncts(0, index..index + 1, |own| values.get_value(own))
-                        == Truth::NotTrue
+                columns.any(|&column| state.get_write_id(successor.get_column_number(column)) > 0)
+                    && successor.test_filter_conjuncts(0, index..index + 1, |successor| {
+                        values.get_value(successor)
+                    }) == Truth::NotTrue
             })
         });
     }
@@ -292,8 +295,12 @@ impl Display {
             let export_row = |row: &Arc<Row>| RetainedRow {
                 fields: row.get_fields().to_vec(),
                 predicted_fields: row.get_predicted_fields().to_vec(),
-                former_entry: retention.map_or(row, |own| &own.former_entry).get_fields().to_vec(),
-                was_member: entry.member.is_some() || retention.is_some_and(|own| own.was_member),
+                former_entry: retention
+                    .map_or(row, |retention| &retention.former_entry)
+                    .get_fields()
+                    .to_vec(),
+                was_member: entry.member.is_some()
+                    || retention.is_some_and(|retention| retention.was_member),
                 value_ordinals: entry.value_ordinals.clone(),
             };
             is_exported.then(|| RetainedRoot {

@@ -25,10 +25,10 @@ fn list_linked_fields(query: &CompiledQuery) -> Vec<usize> {
         let number = query.get_column_number(column);
         column.source > 0
             || !query.sources[0].table.key.contains(&number)
-                && query.iter_link_columns(0).any(|own| own == number)
+                && query.iter_link_columns(0).any(|link_column| link_column == number)
     };
     (0..query.field_reads.len())
-        .filter(|&own| query.field_reads[own].columns.iter().any(is_linked))
+        .filter(|&index| query.field_reads[index].columns.iter().any(is_linked))
         .collect()
 }
 
@@ -55,10 +55,10 @@ impl<'a> Decider<'a> {
         }
         let earlier = previous.entry.and_then(PendingEntry::get_retention);
         let member = self.rows.members.get_row(key).or(previous.member);
-        let was_member = member.is_some() || earlier.is_some_and(|own| own.was_member);
-        let former_entry = member.or(earlier.map(|own| &own.former_entry));
+        let was_member = member.is_some() || earlier.is_some_and(|earlier| earlier.was_member);
+        let former_entry = member.or(earlier.map(|earlier| &earlier.former_entry));
         // After a write to a link, only the shown row has the link values, unless it is rolled back.
-        let is_relinked = previous.entry.is_some_and(|own| own.has_changed_link)
+        let is_relinked = previous.entry.is_some_and(|entry| entry.has_changed_link)
             || earlier.is_some() && entry.has_changed_link;
         let (query, rollbacks) = (self.rows.query, previous.recent.rollbacks);
         let is_link_rolled_back = |row: &RowId| {
@@ -71,7 +71,7 @@ impl<'a> Decider<'a> {
             former_entry.filter(|_| !is_relinked || rollbacks.iter_rows().next().is_some()),
         ];
         let has_rejected_link =
-            previous.entry.iter().flat_map(|own| &own.written_rows).any(is_link_rolled_back);
+            previous.entry.iter().flat_map(|item| &item.written_rows).any(is_link_rolled_back);
         if has_rejected_link && !was_member {
             former_entries = [None; 2];
         } else if has_rejected_link {
@@ -79,26 +79,28 @@ impl<'a> Decider<'a> {
         }
         let earlier_entry = earlier
             .filter(|_| is_relinked && (was_member || !has_rejected_link))
-            .map(|own| &own.former_entry);
+            .map(|earlier| &earlier.former_entry);
         // A retained row can have taken a link from a newer copy that no membership has any more.
         let newer_entry = earlier
-            .filter(|own| !is_relinked && own.former_entry.get_fields() != shown.get_fields())
+            .filter(|earlier| {
+                !is_relinked && earlier.former_entry.get_fields() != shown.get_fields()
+            })
             .filter(|_| rollbacks.iter_rows().all(|row| !is_link_rolled_back(row)))
             .map(|_| shown);
         // The server has inserted the row with the links that their origin had by then.
         let is_inserted =
-            previous.entry.is_some_and(|own| own.has_copied_link) && !entry.has_copied_link;
+            previous.entry.is_some_and(|entry| entry.has_copied_link) && !entry.has_copied_link;
         // An accepted write has changed the link before the rejected one did, so neither entry has it.
         let is_outdated = |entry: &Arc<Row>| {
             let former = EntryPath::new(query, entry.get_fields()).get_image(0, 0);
             let image = rollbacks
                 .mutations
                 .iter()
-                .find(|own| own.writes.has_row(&root))
-                .and_then(|own| own.images.get(&root));
+                .find(|mutation| mutation.writes.has_row(&root))
+                .and_then(|mutation| mutation.images.get(&root));
             image.is_some_and(|image| {
                 query.iter_link_columns(0).any(|column| {
-                    let values = [image, &former].map(|own| own.get_value(column));
+                    let values = [image, &former].map(|item| item.get_value(column));
                     values[0] != values[1] && !values.into_iter().any(is_unknown)
                 })
             })
@@ -178,20 +180,18 @@ impl<'a> Decider<'a> {
         let may_match = outcome.after != Truth::NotTrue;
         // A newer image can have replaced the link by which a write admitted the root.
         let was_admitted = !retention.was_member
-            && previous.entry.is_some_and(|own| own.get_retention().is_some())
+            && previous.entry.is_some_and(|entry| entry.get_retention().is_some())
             && rows.query.sources[1..]
                 .iter()
-                .any(|own| rows.log.is_table_written(own.table.id, watermark));
+                .any(|source| rows.log.is_table_written(source.table.id, watermark));
         // A restart cannot find the target of a large statement again once it has left its set.
         let may_be_unstored_target = || {
-            previous
-                .entry
-                .is_some_and(|own| own.get_retention().is_some() && own.written_rows.is_empty())
-                && {
-                    let fingerprint =
-                        identify_unstored_search(&rows.query.plan.sources[0].table.name);
-                    rows.log.iter_lookup_ordinals(fingerprint, &rows.range).next().is_some()
-                }
+            previous.entry.is_some_and(|entry| {
+                entry.get_retention().is_some() && entry.written_rows.is_empty()
+            }) && {
+                let fingerprint = identify_unstored_search(&rows.query.plan.sources[0].table.name);
+                rows.log.iter_lookup_ordinals(fingerprint, &rows.range).next().is_some()
+            }
         };
         // The membership says nothing about such a row, and only a checkpoint can be held for it.
         let is_admitted_beyond_window = (!retention.was_member
@@ -202,8 +202,13 @@ impl<'a> Decider<'a> {
                     && proof_rows.iter().any(|row| self.has_order_write(row)));
         // The newer data on which a row has outlasted the rejection of a write to it may be gone.
         let has_outlasted_rejection = rows.find_dispute(&root).is_some()
-            && previous.entry.is_some_and(|own| own.get_retention().is_some())
-            && previous.recent.rollbacks.mutations.iter().all(|own| !own.writes.has_row(&root));
+            && previous.entry.is_some_and(|entry| entry.get_retention().is_some())
+            && previous
+                .recent
+                .rollbacks
+                .mutations
+                .iter()
+                .all(|mutation| !mutation.writes.has_row(&root));
         let is_pinned = is_written_after(watermark) || may_be_unstored_target();
         let is_retained = !is_disproved
             && (is_pinned
@@ -244,9 +249,12 @@ impl<'a> Decider<'a> {
         let is_removal = |outcome: Outcome| outcome.after == Truth::NotTrue && outcome.is_recent;
         // A disputed row is shown on newer data, so that data also decides what a write does to it.
         let newer = (self.retention_snapshots.iter())
-            .take_while(|own| entry.is_disputed && own.progress.ordinal > ordinal);
-        newer.map(test_root).find(|own| own.after != Truth::Unknown).is_some_and(is_removal)
-            || previous.entry.is_some_and(|own| own.history.is_none())
+            .take_while(|snapshot| entry.is_disputed && snapshot.progress.ordinal > ordinal);
+        newer
+            .map(test_root)
+            .find(|candidate| candidate.after != Truth::Unknown)
+            .is_some_and(is_removal)
+            || previous.entry.is_some_and(|entry| entry.history.is_none())
                 && is_removal(test_root(self.get_retention_snapshot()))
     }
 
@@ -266,7 +274,7 @@ impl<'a> Decider<'a> {
             .with_history(self.rows.query, &retention.former_entry, previous.recent);
         prover.test_root(key);
         let mut rows = prover.take_visited_rows();
-        rows.extend(previous.entry.iter().flat_map(|own| own.written_rows.clone()));
+        rows.extend(previous.entry.iter().flat_map(|item| item.written_rows.clone()));
         let is_recomputed = |row: &RowId| {
             let state = self.rows.get_state(row);
             previous.recent.rollbacks.iter_columns(row).any(|column| {
@@ -312,7 +320,7 @@ impl<'a> Decider<'a> {
         let Some(mut image) = mutation.images.get(row).cloned() else { return false };
         let writers =
             log.get_stored_write_ids(row, 0).iter().filter_map(|&id| log.get_mutation(id));
-        for column in writers.flat_map(|own| own.iter_assigned_columns(row)) {
+        for column in writers.flat_map(|writer| writer.iter_assigned_columns(row)) {
             image.set_datum(column, UNKNOWN_DATUM.clone());
         }
         query.iter_sources(row.table).all(|source| {
@@ -336,7 +344,7 @@ impl<'a> Decider<'a> {
             images.insert(row.clone(), earlier.images.get(row).cloned().unwrap_or_default());
             [&**earlier, &mutation.with_images(images)]
                 .iter()
-                .all(|own| own.test_admission(query, |other| other == row) == Truth::NotTrue)
+                .all(|item| item.test_admission(query, |other| other == row) == Truth::NotTrue)
         })
     }
 
@@ -347,7 +355,9 @@ impl<'a> Decider<'a> {
             (log.get_write_ids(row, range.watermark).iter())
                 .filter(|id| !range.rebase.rolled_back_ids.contains(id))
                 .filter_map(|&id| log.get_mutation(id))
-                .any(|mutation| mutation.test_admission(query, |own| own == row) != Truth::NotTrue)
+                .any(|mutation| {
+                    mutation.test_admission(query, |mutation| mutation == row) != Truth::NotTrue
+                })
         })
     }
 
@@ -361,25 +371,30 @@ impl<'a> Decider<'a> {
             let has_restored_value = |rejected: &LoggedMutation| {
                 let writes = rejected.writes.iter_row(row);
                 let mut assignments = writes.flat_map(|write| &write.assignments);
-                assignments
-                    .any(|own| is_restored(own) && query.is_predicate_column(row.table, own.0))
+                assignments.any(|assignment| {
+                    is_restored(assignment) && query.is_predicate_column(row.table, assignment.0)
+                })
             };
             // A write that was made after the rejection was stored has not seen the rejected values.
             let first_id = log.get_write_ids(row, range.watermark).first();
             first_id.and_then(|&id| log.get_mutation(id)).is_some_and(|first| {
                 (log.iter_rollbacks(row, &log.get_range(first.decided_id)))
                     .filter(|rejected| has_restored_value(rejected))
-                    .any(|rejected| rejected.test_admission(query, |own| own == row) == Truth::True)
+                    .any(|rejected| {
+                        rejected.test_admission(query, |rejected| rejected == row) == Truth::True
+                    })
             })
         };
         // No accepted row refers to the key of a rejected insert.
         let is_unreferenced = |row: &RowId| {
             log.iter_rollbacks(row, &log.get_range(0))
-                .flat_map(|own| own.writes.iter_row(row))
-                .any(|own| own.action == Action::Insert)
+                .flat_map(|rollback| rollback.writes.iter_row(row))
+                .any(|candidate| candidate.action == Action::Insert)
                 && query.iter_sources(row.table).all(|source| {
-                    let own = &query.sources[source];
-                    source == 0 || own.is_monotone && own.table.is_key_covered(&own.link_columns)
+                    let own_source = &query.sources[source];
+                    source == 0
+                        || own_source.is_monotone
+                            && own_source.table.is_key_covered(&own_source.link_columns)
                 })
         };
         // A deleted witness or partner had kept no root.
@@ -402,7 +417,7 @@ impl<'a> Decider<'a> {
     fn estimate_restored_root(&self, key: &Key, previous: &Previous) -> (Truth, Vec<RowId>) {
         let peers = self.get_current_snapshot().get_memberships();
         let QueryRows { members, log, memberships, .. } =
-            *self.unhashed.map_or(self.rows, |own| own.decider.rows);
+            *self.unhashed.map_or(self.rows, |unhashed| unhashed.decider.rows);
         let root = self.get_root_id(key);
         let is_unwritten = !self.rows.is_targeted(&root);
         let is_valid =
@@ -425,10 +440,13 @@ impl<'a> Decider<'a> {
         let (root, rollbacks) = (self.get_root_id(key), previous.recent.rollbacks);
         let is_lost = |row: &RowId| {
             query.iter_sources(row.table).any(|source| {
-                let own = &query.sources[source];
+                let own_source = &query.sources[source];
                 let is_required = match source {
                     0 => *row == root,
-                    _ => own.is_monotone && own.table.is_key_covered(&own.link_columns),
+                    _ => {
+                        own_source.is_monotone
+                            && own_source.table.is_key_covered(&own_source.link_columns)
+                    }
                 };
                 is_required
                     && query
@@ -437,7 +455,7 @@ impl<'a> Decider<'a> {
             })
         };
         !self.rows.get_state(&root).is_new
-            && previous.entry.iter().flat_map(|own| &own.written_rows).chain([&root]).any(is_lost)
+            && previous.entry.iter().flat_map(|item| &item.written_rows).chain([&root]).any(is_lost)
     }
 
     /// Whether a non-member may have owed its presence to a write that has just been rejected.
@@ -455,8 +473,10 @@ impl<'a> Decider<'a> {
         }
         rows.retain(|row| rollbacks.changes_predicate(query, row));
         let ordinal = self.rows.members.progress.ordinal;
-        let mut snapshots =
-            self.retention_snapshots.iter().take_while(|own| own.progress.ordinal >= ordinal);
+        let mut snapshots = self
+            .retention_snapshots
+            .iter()
+            .take_while(|snapshot| snapshot.progress.ordinal >= ordinal);
         let mut input_rows = previous.list_input_rows();
         let is_proof = |snapshot| {
             let mut prover = Prover::new(snapshot, Standard::Strict).with_history(

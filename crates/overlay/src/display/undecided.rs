@@ -73,7 +73,7 @@ impl Display {
                 }
             }
         }
-        for row in self.unplaced_writes.iter_rows() {
+        for row in self.unknown_target_writes.iter_rows() {
             if !self.query.hashed_tables.contains(&row.table) {
                 let sources = rows.query.iter_sources(row.table).filter(|&source| source > 0);
                 sources.for_each(|source| search.add_linked_rows(source, &rows.get_state(row)));
@@ -131,7 +131,7 @@ impl Search<'_> {
 
     fn list_written_rows(&self) -> HashSet<RowId> {
         let QueryRows { query, log, range, .. } = self.rows;
-        let rows = log.iter_after(range.watermark).flat_map(|own| own.iter_written_rows());
+        let rows = log.iter_after(range.watermark).flat_map(|item| item.iter_written_rows());
         rows.filter(|row| query.reads_table(row.table)).cloned().collect()
     }
 
@@ -193,15 +193,19 @@ impl Search<'_> {
             let is_unknown = |&&column: &&usize| {
                 state.is_changed(column) && is_unknown(state.get_value(column, Phase::After))
             };
-            unknown_columns.extend(columns.filter(is_unknown).map(|&own| (row.table, own)));
+            unknown_columns.extend(columns.filter(is_unknown).map(|&column| (row.table, column)));
         }
         let mut mutations = log.list_unpredicted_mutations(range);
         mutations.sort_unstable_by_key(|mutation| mutation.id);
         mutations.dedup_by_key(|mutation| mutation.id);
-        for statement in mutations.into_iter().flat_map(|own| own.list_filtered_statements()) {
+        for statement in
+            mutations.into_iter().flat_map(|mutation| mutation.list_filtered_statements())
+        {
             let columns = statement.list_filter_columns();
             let is_decidable = statement.has_decidable_filter()
-                && columns.iter().all(|&own| !unknown_columns.contains(&(statement.table, own)));
+                && columns
+                    .iter()
+                    .all(|&column| !unknown_columns.contains(&(statement.table, column)));
             for source in query.iter_sources(statement.table) {
                 if !statement.is_resolved(self.rows) {
                     let has_values = is_decidable && self.has_values(source, &columns);
@@ -279,13 +283,15 @@ fn iter_equal_columns(
     source: usize,
     column: usize,
 ) -> impl Iterator<Item = (usize, usize)> {
-    let links = query.sources.iter().enumerate().flat_map(move |(child, own)| {
-        let pairs = own.parent_link_columns.iter().zip(&own.link_columns);
+    let links = query.sources.iter().enumerate().flat_map(move |(child, candidate)| {
+        let pairs = candidate.parent_link_columns.iter().zip(&candidate.link_columns);
         pairs.filter_map(move |(&parent_column, &child_column)| {
-            let (parent, child) = ((own.parent, parent_column), (child, child_column));
+            let (parent, child) = ((candidate.parent, parent_column), (child, child_column));
             match (source, column) {
                 side if side == child => Some(parent),
-                side => (side == parent && own.kind == Some(LinkKind::InnerJoin)).then_some(child),
+                side => {
+                    (side == parent && candidate.kind == Some(LinkKind::InnerJoin)).then_some(child)
+                }
             }
         })
     });
@@ -295,7 +301,9 @@ fn iter_equal_columns(
 /// The numbers of the columns of `source` that the fields read.
 fn iter_field_columns(query: &CompiledQuery, source: usize) -> impl Iterator<Item = usize> {
     let columns = query.field_reads.iter().flat_map(|reads| &reads.columns);
-    columns.filter(move |own| own.source == source).map(|&own| query.get_column_number(own))
+    columns
+        .filter(move |column| column.source == source)
+        .map(|&column| query.get_column_number(column))
 }
 
 /// The fields of every entry that has one row of `source`, whose values `get_value` returns by column
@@ -312,8 +320,9 @@ fn create_shared_row<'a>(
         let is_required = matches!(compiled.kind, None | Some(LinkKind::InnerJoin));
         let field = Some((field.source, query.get_column_number(field)))
             .filter(|_| is_required || field.source == compiled.parent)?;
-        let is_equal =
-            |&&column: &&usize| iter_equal_columns(query, source, column).any(|own| own == field);
+        let is_equal = |&&column: &&usize| {
+            iter_equal_columns(query, source, column).any(|equal_column| equal_column == field)
+        };
         compiled.table.columns.iter().find(is_equal).map(|&column| get_value(column).clone())
     };
     let fields = query.plan.fields.iter();

@@ -48,7 +48,7 @@ impl<'a> Decider<'a> {
                             is_unstored.then(|| self.decide_keyed_root(key, previous)).flatten();
                         return Some(
                             keyed
-                                .filter(|own| own.row.is_some() && own.history.is_none())
+                                .filter(|keyed| keyed.row.is_some() && keyed.history.is_none())
                                 .unwrap_or(admitted),
                         );
                     }
@@ -108,10 +108,10 @@ impl<'a> Decider<'a> {
     ) -> Option<(Outcome, Truth)> {
         self.rows.query.get_hashed_root_table().filter(|_| self.rows.query.sources.len() > 1)?;
         let peers = unhashed.get_current_snapshot().get_memberships();
-        let list = peers.iter().find(|own| {
-            !own.is_partial
-                && own.query.hashed_tables.is_empty()
-                && have_equal_predicates(&own.query, unhashed.rows.query)
+        let list = peers.iter().find(|peer| {
+            !peer.is_partial
+                && peer.query.hashed_tables.is_empty()
+                && have_equal_predicates(&peer.query, unhashed.rows.query)
         })?;
         let rows = QueryRows::new(list, self.rows.log, self.rows.memberships);
         let estimate =
@@ -149,7 +149,7 @@ impl<'a> Decider<'a> {
         }
         // A write to a hashed table can make up for the one that has removed the member.
         if let Some(removed) =
-            entry.as_mut().filter(|own| own.row.is_none() && outcome.after == Truth::True)
+            entry.as_mut().filter(|entry| entry.row.is_none() && outcome.after == Truth::True)
         {
             let mut evaluator = Evaluator::new(self.rows, real_key, Some(member));
             evaluator.estimate_root();
@@ -157,17 +157,20 @@ impl<'a> Decider<'a> {
             removed.history =
                 Some(self.create_history(Some(Retention { former_entry, was_member: true })));
         }
-        let Some(row) = entry.as_ref().map_or(Some(member), |own| own.row.as_ref()).cloned() else {
+        let Some(row) = entry.as_ref().map_or(Some(member), |entry| entry.row.as_ref()).cloned()
+        else {
             // The stored disproof alone leaves the root undecided.
             let is_proven = outcome.after == Truth::NotTrue;
-            return entry
-                .map(|own| PendingEntry { is_undecided: own.is_undecided && !is_proven, ..own });
+            return entry.map(|entry| PendingEntry {
+                is_undecided: entry.is_undecided && !is_proven,
+                ..entry
+            });
         };
         // An entry that stands for a root is itself an estimate. Otherwise an estimate only continues
         // what a proof has shown, after the other memberships have lost the rows of that proof.
         let has_hashed_root = query.get_hashed_root_table().is_some();
         let was_removed =
-            previous.entry.is_some_and(|own| own.history.is_some() && own.row.is_none());
+            previous.entry.is_some_and(|entry| entry.history.is_some() && entry.row.is_none());
         let is_removed = outcome.after == Truth::NotTrue
             || is_doubted
             || outcome.after == Truth::Unknown
@@ -178,9 +181,9 @@ impl<'a> Decider<'a> {
         let is_written =
             unhashed.rows.log.is_written(&unhashed.get_root_id(real_key), &unhashed.rows.range);
         let was_shown = match self.unhashed.filter(|_| has_hashed_root) {
-            Some(own) => {
-                own.identities.former_rows.contains_key(real_key)
-                    || previous.entry.is_some_and(|own| own.get_retention().is_some())
+            Some(unhashed) => {
+                unhashed.identities.former_rows.contains_key(real_key)
+                    || previous.entry.is_some_and(|entry| entry.get_retention().is_some())
             }
             None => previous.row.is_some(),
         };
@@ -201,10 +204,12 @@ impl<'a> Decider<'a> {
         let estimated_row = evaluator.create_row();
         let may_read_hashed_row = |field: usize| {
             let Reads { columns, subqueries } = &query.field_reads[field];
-            has_hashed_root || !subqueries.is_empty() || columns.iter().any(|own| own.source > 0)
+            has_hashed_root
+                || !subqueries.is_empty()
+                || columns.iter().any(|column| column.source > 0)
         };
-        let fields =
-            (0..values.len()).filter(|&own| !plan.is_hash_field(own) && may_read_hashed_row(own));
+        let fields = (0..values.len())
+            .filter(|&index| !plan.is_hash_field(index) && may_read_hashed_row(index));
         for field in fields.filter(|_| !is_removed || has_hashed_root) {
             let estimated = &estimated_row.get_fields()[field];
             let is_shown =
@@ -225,7 +230,7 @@ impl<'a> Decider<'a> {
             };
             if value != values[field] {
                 values[field] = value;
-                predicted_fields.retain(|own| *own != field);
+                predicted_fields.retain(|predicted_field| *predicted_field != field);
                 predicted_fields.extend(is_predicted.then_some(field));
             }
         }

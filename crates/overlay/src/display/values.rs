@@ -83,9 +83,11 @@ fn list_shown_columns(query: &CompiledQuery, source: usize) -> Vec<usize> {
     let columns = query.field_reads.iter().flat_map(|reads| &reads.columns);
     let joins = (query.sources[source].children.iter().map(|&child| &query.sources[child]))
         .filter(|child| child.kind != Some(LinkKind::Subquery));
-    (columns.filter(|own| own.source == source).map(|&own| query.get_column_number(own)))
-        .chain(joins.flat_map(|child| child.parent_link_columns.iter().copied()))
-        .collect()
+    (columns
+        .filter(|column| column.source == source)
+        .map(|&column| query.get_column_number(column)))
+    .chain(joins.flat_map(|child| child.parent_link_columns.iter().copied()))
+    .collect()
 }
 
 /// The entry of `row` with its partner at the join `source`, and that partner's key.
@@ -112,20 +114,22 @@ impl QueryRows<'_> {
                     && !query.sources[source].table.key.contains(column)
             };
             let is_read = |&column: &ColumnRef| {
-                let mut own = &query.sources[column.source];
-                while own.parent > source {
-                    own = &query.sources[own.parent];
+                let mut own_source = &query.sources[column.source];
+                while own_source.parent > source {
+                    own_source = &query.sources[own_source.parent];
                 }
                 match column.source == source {
                     true => is_outdated(&query.get_column_number(column)),
                     false => {
-                        own.parent == source && own.parent_link_columns.iter().any(is_outdated)
+                        own_source.parent == source
+                            && own_source.parent_link_columns.iter().any(is_outdated)
                     }
                 }
             };
             let indexes = 0..query.field_reads.len();
-            fields
-                .extend(indexes.filter(|&own| query.field_reads[own].columns.iter().any(is_read)));
+            fields.extend(
+                indexes.filter(|&index| query.field_reads[index].columns.iter().any(is_read)),
+            );
         }
         fields
     }
@@ -150,32 +154,32 @@ impl Decider<'_> {
             values.push(value);
             predicted_fields.extend(is_predicted.then_some(field));
         }
-        entry.value_ordinals = Vec::from_iter(sources.iter().enumerate().map(|(source, own)| {
-            let shown_ordinal = own.shown_ordinal.filter(|_| own.is_shown_valid());
-            let newest = own.values.get_ordinal(&list_shown_columns(query, source));
+        entry.value_ordinals = Vec::from_iter(sources.iter().enumerate().map(|(source, item)| {
+            let shown_ordinal = item.shown_ordinal.filter(|_| item.is_shown_valid());
+            let newest = item.values.get_ordinal(&list_shown_columns(query, source));
             ValueOrdinals {
                 newest: newest.max(shown_ordinal.unwrap_or(0)),
-                outdated: own.values.outdated_ordinal,
+                outdated: item.values.outdated_ordinal,
             }
         }));
-        let is_copied = |own: &SourceValues| {
+        let is_copied = |values: &SourceValues| {
             let is_new = |row| self.rows.get_state(row).is_new;
-            !own.origins.is_empty()
-                || own.row.as_ref().is_some_and(|row| !own.is_confirmed && !is_new(row))
+            !values.origins.is_empty()
+                || values.row.as_ref().is_some_and(|row| !values.is_confirmed && !is_new(row))
         };
         entry.has_copied_values = sources.iter().any(is_copied);
-        entry.watched_rows.extend(sources.iter().flat_map(|own| own.origins.clone()));
+        entry.watched_rows.extend(sources.iter().flat_map(|source| source.origins.clone()));
         if values == row.get_fields()[..values.len()]
             && predicted_fields == row.get_predicted_fields()
             // Otherwise the last result has supplied or contradicted values, and a restart needs that.
-            && sources.iter().all(|own| own.is_confirmed || own.values.outdated_ordinal.and(own.shown_ordinal).is_none())
+            && sources.iter().all(|source| source.is_confirmed || source.values.outdated_ordinal.and(source.shown_ordinal).is_none())
         {
             return;
         }
         copy_ranks(row.get_fields(), &mut values);
         let row = Row::from_root(&query.plan, values, key, true);
         let row = Arc::new(row.with_predicted_fields(predicted_fields));
-        entry.watched_rows.extend(sources.into_iter().skip(1).filter_map(|own| own.row));
+        entry.watched_rows.extend(sources.into_iter().skip(1).filter_map(|source| source.row));
         // The newer values can have a link that the estimate has not followed.
         if query.sources.len() > 1 {
             self.watch_proof_rows(key, entry);
@@ -193,14 +197,14 @@ impl Decider<'_> {
     /// Marks the selected fields of the row of `entry` that rest on a column's default, or on a copy of a join
     /// partner that is older than the query.
     pub fn mark_assumed_fields(&self, key: &Key, entry: &mut PendingEntry) {
-        let Some(row) = entry.row.as_mut().filter(|own| own.has_pending_writes()) else { return };
+        let Some(row) = entry.row.as_mut().filter(|row| row.has_pending_writes()) else { return };
         let query = self.rows.query;
         let mut assumed_columns = Vec::new();
         for (source, compiled) in query.sources.iter().enumerate() {
             let key = match compiled.kind {
                 None => Some(key.clone()),
                 Some(LinkKind::Subquery) => None,
-                Some(_) => find_partner(query, row, source).map(|own| own.1),
+                Some(_) => find_partner(query, row, source).map(|partner| partner.1),
             };
             let Some(id) = key.map(|key| RowId { table: compiled.table.id, key }) else { continue };
             let state = self.rows.get_state(&id);
@@ -241,7 +245,7 @@ impl Decider<'_> {
     pub fn remove_values(&self, key: &Key, row: &Row, fields: &[usize]) -> Row {
         let (plan, mut values) = (&self.rows.query.plan, row.get_fields().to_vec());
         fields.iter().for_each(|&field| values[field] = Value::Unknown);
-        let predicted = row.get_predicted_fields().iter().filter(|own| !fields.contains(own));
+        let predicted = row.get_predicted_fields().iter().filter(|field| !fields.contains(field));
         Row::from_root(plan, values, key, true).with_predicted_fields(predicted.copied().collect())
     }
 
@@ -302,9 +306,14 @@ impl Decider<'_> {
     }
 
     /// Whether a write or a rollback has changed `column` since the last result.
-    fn is_recently_written(&self, own: &SourceValues, column: usize, previous: &Previous) -> bool {
+    fn is_recently_written(
+        &self,
+        values: &SourceValues,
+        column: usize,
+        previous: &Previous,
+    ) -> bool {
         let range = self.rows.log.get_range(previous.recent.shown_id);
-        own.row.iter().any(|row| {
+        values.row.iter().any(|row| {
             previous.recent.rollbacks.changes_value(row, column)
                 || self.rows.log.find_last_assignment(row, column, &range, u64::MAX).is_some()
         })
@@ -324,10 +333,13 @@ impl Decider<'_> {
             let ids = [state.replacement_id, state.get_write_id(column)];
             let inputs = ids.iter().filter_map(|&id| log.get_mutation(id)).flat_map(|mutation| {
                 let is_present = |origin: &RowId| {
-                    mutation.images.get(origin).is_none_or(|own| own.presence != Presence::Absent)
+                    mutation
+                        .images
+                        .get(origin)
+                        .is_none_or(|image| image.presence != Presence::Absent)
                 };
                 let inputs = mutation.find_only_write(row).map(|write| write.list_origins(column));
-                inputs.filter(|own| own.iter().all(is_present)).unwrap_or_default()
+                inputs.filter(|input| input.iter().all(is_present)).unwrap_or_default()
             });
             let origin_count = origins.len();
             origins.extend(inputs);
@@ -337,9 +349,9 @@ impl Decider<'_> {
             // A large set is confirmed apart from the lists, so an earlier position can have the origin.
             let image_ordinal = state.get_datum(column, Phase::After).ordinal;
             let ordinals = image_ordinal.saturating_add(1)..members.progress.ordinal;
-            let earlier = self.snapshots.iter().filter(|own| {
-                ordinals.contains(&own.progress.ordinal)
-                    && own.get_memberships().iter().any(|set| set.is_partial)
+            let earlier = self.snapshots.iter().filter(|snapshot| {
+                ordinals.contains(&snapshot.progress.ordinal)
+                    && snapshot.get_memberships().iter().any(|set| set.is_partial)
             });
             for snapshot in [self.get_current_snapshot()].into_iter().chain(earlier) {
                 let mut prover = Prover::new(snapshot, Standard::Strict);
@@ -354,14 +366,16 @@ impl Decider<'_> {
         origins
     }
 
-    fn load_values(&self, source: usize, previous: &Previous, own: &mut SourceValues) {
-        let Some(row) = &own.row else { return };
+    fn load_values(&self, source: usize, previous: &Previous, values: &mut SourceValues) {
+        let Some(row) = &values.row else { return };
         let (query, mut data) = (self.rows.query, collect_data(self.rows, row));
-        own.is_confirmed = self.rows.get_state(row).confirmed_sources.contains(&source);
-        own.origins = self.add_copied_data(source, row, &mut data);
-        let path = previous.row.filter(|_| !own.is_confirmed).and_then(|shown| match source {
+        values.is_confirmed = self.rows.get_state(row).confirmed_sources.contains(&source);
+        values.origins = self.add_copied_data(source, row, &mut data);
+        let path = previous.row.filter(|_| !values.is_confirmed).and_then(|shown| match source {
             0 => Some(EntryPath::new(query, shown.get_fields())),
-            _ => find_partner(query, shown, source).filter(|own| own.1 == row.key).map(|own| own.0),
+            _ => find_partner(query, shown, source)
+                .filter(|partner| partner.1 == row.key)
+                .map(|partner| partner.0),
         });
         let mut outdated_ordinal = None;
         if let Some((path, shown)) = path.zip(previous.row) {
@@ -382,10 +396,10 @@ impl Decider<'_> {
                 image.set_datum(column, datum);
             }
             data.extend(replay_shown(self.rows, row, image, (ordinal, previous.recent.shown_id)));
-            own.shown_ordinal = Some(ordinal);
+            values.shown_ordinal = Some(ordinal);
         }
-        own.values = NewestValues::new(data, &list_shown_columns(query, source));
-        outdated_ordinal.into_iter().for_each(|ordinal| own.values.forget_through(ordinal));
+        values.values = NewestValues::new(data, &list_shown_columns(query, source));
+        outdated_ordinal.into_iter().for_each(|ordinal| values.values.forget_through(ordinal));
     }
 
     /// The last result's value of `field`, if no write and no newer copy has changed its inputs.
@@ -400,22 +414,23 @@ impl Decider<'_> {
         let is_changed = |column: ColumnRef| {
             let value =
                 sources[column.source].values.image.get_value(query.get_column_number(column));
-            query.plan.fields.iter().zip(shown.get_fields()).any(|(field, own)| {
+            query.plan.fields.iter().zip(shown.get_fields()).any(|(field, candidate)| {
                 field.expr == Expr::Column(column)
-                    && !is_unknown(own)
+                    && !is_unknown(candidate)
                     && !is_unknown(value)
-                    && own != value
+                    && candidate != value
             })
         };
         let is_valid = |&column: &ColumnRef| {
-            let own = &sources[column.source];
-            (own.is_shown_valid() || own.is_confirmed && !own.is_replaced && !is_changed(column))
-                && !self.is_recently_written(own, query.get_column_number(column), previous)
+            let source = &sources[column.source];
+            (source.is_shown_valid()
+                || source.is_confirmed && !source.is_replaced && !is_changed(column))
+                && !self.is_recently_written(source, query.get_column_number(column), previous)
                 && !(query.sources[column.source].kind == Some(LinkKind::LeftJoin)
-                    && own.row.iter().any(|row| self.rows.get_state(row).is_deleted()))
+                    && source.row.iter().any(|row| self.rows.get_state(row).is_deleted()))
         };
         let Reads { columns, subqueries } = &query.field_reads[field];
-        let has_copy = columns.iter().any(|own| sources[own.source].is_shown_valid());
+        let has_copy = columns.iter().any(|column| sources[column.source].is_shown_valid());
         let value = shown.get_fields()[field].clone();
         (has_copy && subqueries.is_empty() && columns.iter().all(is_valid) && !is_unknown(&value))
             .then(|| (value, shown.is_predicted(field)))
@@ -445,10 +460,11 @@ impl Decider<'_> {
             let (value, is_predicted, is_newer) = self.evaluate_newest(field, sources);
             if value != shown && !is_unknown(&value) && !is_predicted {
                 for column in &reads.columns {
-                    let own = &mut sources[column.source];
-                    let ordinal =
-                        own.shown_ordinal.and_then(|own| own.checked_sub((!is_newer).into()));
-                    ordinal.into_iter().for_each(|ordinal| own.values.forget_through(ordinal));
+                    let source = &mut sources[column.source];
+                    let ordinal = source
+                        .shown_ordinal
+                        .and_then(|ordinal| ordinal.checked_sub((!is_newer).into()));
+                    ordinal.into_iter().for_each(|ordinal| source.values.forget_through(ordinal));
                 }
             }
         }
@@ -464,10 +480,10 @@ impl Decider<'_> {
         let (query, reads) = (self.rows.query, &self.rows.query.field_reads[field]);
         let estimate = (row.get_fields()[field].clone(), row.is_predicted(field));
         let is_confirmed = |&column: &ColumnRef| {
-            let own = &sources[column.source];
+            let source = &sources[column.source];
             let is_written =
                 |row| self.rows.get_state(row).get_write_id(query.get_column_number(column)) > 0;
-            own.is_confirmed && !own.is_replaced && !own.row.iter().any(is_written)
+            source.is_confirmed && !source.is_replaced && !source.row.iter().any(is_written)
         };
         if query.plan.key_fields.contains(&field)
             || sources[0].is_confirmed
@@ -477,7 +493,7 @@ impl Decider<'_> {
             return estimate;
         }
         let is_estimate_valid =
-            reads.columns.iter().all(|own| sources[own.source].is_estimate_valid());
+            reads.columns.iter().all(|column| sources[column.source].is_estimate_valid());
         match (
             self.evaluate_newest(field, sources),
             self.find_shown_value(field, previous, sources),

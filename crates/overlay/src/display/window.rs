@@ -270,8 +270,9 @@ impl Window {
             let Some(row) = candidates.get(index).filter(|row| !row.has_pending_writes()) else {
                 continue;
             };
-            let preceding =
-                moved_members.iter().filter(|own| own.get_sort_key() < row.get_sort_key());
+            let preceding = moved_members
+                .iter()
+                .filter(|moved_member| moved_member.get_sort_key() < row.get_sort_key());
             if index + preceding.count() < self.limit {
                 continue;
             }
@@ -360,14 +361,14 @@ impl Window {
         let selection = Selection {
             is_full: self.limit == 0
                 || last_row.is_some_and(|row| {
-                    members.is_none_or(|own| own.is_inside_window(row.get_sort_key()))
+                    members.is_none_or(|members| members.is_inside_window(row.get_sort_key()))
                 }),
             may_lack_row,
             is_uncertain: result.len() > self.limit
                 || may_lack_row
                 || has_cut_unproven_row
                 || (result.len() < candidates.len()
-                    || members.is_some_and(|own| !own.is_exhaustive))
+                    || members.is_some_and(|members| !members.is_exhaustive))
                     && last_row.is_some()
                     && cutoff.map(|row| row.get_sort_key())
                         != last_row.map(|row| row.get_sort_key()),

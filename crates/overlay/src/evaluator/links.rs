@@ -210,7 +210,9 @@ impl<'a> Evaluator<'a> {
             let data = columns.map(|column| state.get_datum(column, Phase::Before));
             let known = data.filter(|datum| !is_unknown(&datum.value));
             let ordinal = known.map(|datum| datum.ordinal).min();
-            self.inputs.partner_ordinals.extend(ordinal.map(|own| (source, row.clone(), own)));
+            self.inputs
+                .partner_ordinals
+                .extend(ordinal.map(|ordinal| (source, row.clone(), ordinal)));
         }
         matches.verdict = matches.verdict.or(verdict);
         // A row whose link is unknown may be a match, but its columns are not the partner's.

@@ -65,7 +65,7 @@ impl Inputs {
         let is_open = |column: &usize| {
             !is_confirmed
                 || query.sources[source].relation_columns.contains(column)
-                    && query.iter_link_columns(source).all(|own| own != *column)
+                    && query.iter_link_columns(source).all(|link_column| link_column != *column)
         };
         let compiled = &query.sources[source];
         let columns = (query.iter_predicate_columns(source))
@@ -81,7 +81,7 @@ impl Inputs {
         self.oldest_ordinal =
             self.oldest_ordinal.into_iter().chain(ordinals).chain(copied_ordinals).min();
         let mixed_ordinal = find_mixed_ordinal(query, source, state);
-        self.partner_ordinals.extend(mixed_ordinal.map(|own| (source, row.clone(), own)));
+        self.partner_ordinals.extend(mixed_ordinal.map(|ordinal| (source, row.clone(), ordinal)));
     }
 }
 
@@ -330,7 +330,7 @@ impl<'a> Evaluator<'a> {
             verdict = verdict.and(Verdict::new(before, after, is_changed));
         }
         // A row that fails another conjunct does so whatever the prediction is.
-        if verdict.after == Truth::NotTrue && reads.iter().all(|own| own.subqueries.is_empty()) {
+        if verdict.after == Truth::NotTrue && reads.iter().all(|read| read.subqueries.is_empty()) {
             self.inputs.has_prediction = had_prediction;
         }
         verdict
@@ -384,7 +384,7 @@ impl<'a> Evaluator<'a> {
                                 && query.sources[source].kind == Some(LinkKind::LeftJoin)
                     };
                     evaluator.bindings[source].after.iter().any(is_written)
-                        || rows.iter().filter(|own| own.0 == source).any(|(_, row)| {
+                        || rows.iter().filter(|row| row.0 == source).any(|(_, row)| {
                             rollbacks.changes_value(row, number)
                                 || is_written(&evaluator.rows.get_state(row))
                         })

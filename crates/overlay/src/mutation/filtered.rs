@@ -20,11 +20,13 @@ pub(crate) struct FilteredStatement<'a> {
 
 impl LoggedMutation {
     pub fn list_filtered_statements(&self) -> Vec<FilteredStatement<'_>> {
-        let filtered = self.plan.statements.iter().filter(|own| own.plan.filter.is_some());
-        let conflict_updates = self.plan.statements.iter().flat_map(|own| &own.conflict_updates);
+        let filtered =
+            self.plan.statements.iter().filter(|statement| statement.plan.filter.is_some());
+        let conflict_updates =
+            self.plan.statements.iter().flat_map(|statement| &statement.conflict_updates);
         let scope = StatementScope { target: &[], rows: &[], parameters: &self.parameters };
         let statements = filtered
-            .filter(|own| own.plan.action != Action::Call)
+            .filter(|filtered| filtered.plan.action != Action::Call)
             .chain(conflict_updates)
             .map(|statement| {
                 let (plan, table) = (&statement.plan, &statement.tables[0]);
@@ -43,7 +45,7 @@ impl LoggedMutation {
                     assignments: plan
                         .assignments
                         .iter()
-                        .map(|own| evaluate(own.0, &own.1))
+                        .map(|assignment| evaluate(assignment.0, &assignment.1))
                         .collect(),
                 }
             });
@@ -62,14 +64,14 @@ impl FilteredStatement<'_> {
     }
 
     pub fn is_assigned(&self, column: usize) -> bool {
-        self.assignments.iter().any(|own| own.0 == column)
+        self.assignments.iter().any(|assignment| assignment.0 == column)
     }
 
     /// The value that each of its rows has in the column with this number, or `Unknown`.
     pub fn get_value(&self, column: usize, phase: Phase) -> &Value {
         let assignments = self.assignments.iter().filter(|_| phase != Phase::Before);
         let mut values = assignments.chain(&self.equalities);
-        values.find(|own| own.0 == column).map_or(&Value::Unknown, |own| &own.1)
+        values.find(|value| value.0 == column).map_or(&Value::Unknown, |value| &value.1)
     }
 
     /// Whether the values of a row decide its filter. A condition on another row is unknown.
@@ -100,8 +102,8 @@ impl FilteredStatement<'_> {
             // Without an image, an upsert has only guessed that it inserts its row. A late one is not stored.
             let LoggedMutation { images, late_rows, .. } = self.mutation;
             let image = images.get(&row).filter(|_| !late_rows.contains_key(&row));
-            image.is_some_and(|own| {
-                own.presence == Presence::Absent || self.mutation.changes_row(&row)
+            image.is_some_and(|image| {
+                image.presence == Presence::Absent || self.mutation.changes_row(&row)
             }) || fails_filter(Phase::Before)
                 || fails_filter(Phase::After)
         })

@@ -66,26 +66,30 @@ impl BoundMutation {
             (plan
                 .statements
                 .iter()
-                .filter(|own| !own.is_guard_only)
+                .filter(|statement| !statement.is_guard_only)
                 .map(Statement::get_device_form))
             .map(|statement| BoundStatement::new(statement, &plan.parameters, tables)),
         );
-        let unpredicted = statements.iter().filter(|own| {
-            own.plan.action == Action::Call
-                || own.plan.filter.is_some()
-                || own.plan.conflict.is_some()
+        let unpredicted = statements.iter().filter(|statement| {
+            statement.plan.action == Action::Call
+                || statement.plan.filter.is_some()
+                || statement.plan.conflict.is_some()
         });
-        let unpredicted_tables =
-            unpredicted.map(|own| own.tables.first().map(|table| table.id)).collect();
+        let unpredicted_tables = unpredicted
+            .map(|unpredicted| unpredicted.tables.first().map(|table| table.id))
+            .collect();
         Self { plan, statements, unpredicted_tables }
     }
 
     /// The updates and deletions that find their rows by a condition, those of conflicts included.
     pub(super) fn iter_filtered_statements(&self) -> impl Iterator<Item = &Arc<BoundStatement>> {
-        let statements =
-            self.statements.iter().flat_map(|own| own.conflict_updates.iter().chain([own]));
-        statements.filter(|own| {
-            own.plan.filter.is_some() && matches!(own.plan.action, Action::Update | Action::Delete)
+        let statements = self
+            .statements
+            .iter()
+            .flat_map(|statement| statement.conflict_updates.iter().chain([statement]));
+        statements.filter(|statement| {
+            statement.plan.filter.is_some()
+                && matches!(statement.plan.action, Action::Update | Action::Delete)
         })
     }
 
@@ -118,10 +122,10 @@ impl BoundStatement {
             conflict_updates: plan
                 .iter_branches()
                 .skip(1)
-                .map(|own| Self::new(own, parameters, tables))
+                .map(|branch| Self::new(branch, parameters, tables))
                 .collect(),
             plan: plan.clone(),
-            claims: (0..parameters.len()).filter(|&own| parameters[own].is_claim).collect(),
+            claims: (0..parameters.len()).filter(|&index| parameters[index].is_claim).collect(),
         })
     }
 
@@ -150,13 +154,15 @@ impl BoundStatement {
         let target = self.read_target(get_datum);
         let scope = StatementScope { target: &target, rows: &[], parameters };
         // A statement acts on the row that is shown, also if an upsert has guessed its values.
-        let test = |own| {
-            get_truth(&evaluate_proven(own, &scope, &|column| scope.get_datum(column).is_inexact()))
+        let test = |item| {
+            get_truth(&evaluate_proven(item, &scope, &|column| {
+                scope.get_datum(column).is_inexact()
+            }))
         };
         let truths = Vec::from_iter(filter.iter().map(test));
         [Truth::NotTrue, Truth::Unknown]
             .into_iter()
-            .find(|own| truths.contains(own))
+            .find(|item| truths.contains(item))
             .unwrap_or(Truth::True)
     }
 
@@ -174,7 +180,7 @@ impl BoundStatement {
             _ => conjunct.find_parameter_equality().map(|(column, value)| (column, value, false)),
         });
         let is_claim =
-            |own: &Expr| matches!(own, Expr::Parameter(index) if self.claims.contains(index));
+            |expr: &Expr| matches!(expr, Expr::Parameter(index) if self.claims.contains(index));
         let (column, value, is_list) = equalities.min_by_key(|(_, value, _)| {
             (value.contains(is_claim), matches!(value, Expr::Literal(..)))
         })?;
@@ -201,9 +207,10 @@ impl Resolver<'_> {
     fn resolve_filter(&mut self, statement: &Arc<BoundStatement>) -> Vec<Write> {
         let mut keys = vec![None];
         if !statement.plan.has_key() {
-            let written = self.writes.iter().filter(|own| own.row.table == statement.tables[0].id);
+            let written =
+                self.writes.iter().filter(|write| write.row.table == statement.tables[0].id);
             let mut found = self.source.list_keys(statement, self.parameters);
-            found.extend(written.map(|own| (own.row.clone(), own.key_values.clone())));
+            found.extend(written.map(|written| (written.row.clone(), written.key_values.clone())));
             found.sort_by(|left, right| left.0.key.cmp(&right.0.key));
             found.dedup_by(|left, right| left.0 == right.0);
             keys = found.into_iter().map(Some).collect();
@@ -230,7 +237,7 @@ impl Resolver<'_> {
             let mut writes = self.resolve_filter(update);
             if !writes.is_empty() {
                 writes.retain(|_| statement.plan.changes_existing_rows());
-                if writes.iter().all(|own| own.row != insert.row) {
+                if writes.iter().all(|write| write.row != insert.row) {
                     writes.push(skip_insert(insert));
                 }
                 return writes;
@@ -246,8 +253,9 @@ impl Resolver<'_> {
             return vec![skip_insert(insert)];
         }
         // The device may lack a row that conflicts, so a value that this row would not get is a guess.
-        let is_possible =
-            |own: &&Arc<BoundStatement>| !own.plan.has_key() || image.presence == Presence::Unknown;
+        let is_possible = |statement: &&Arc<BoundStatement>| {
+            !statement.plan.has_key() || image.presence == Presence::Unknown
+        };
         for update in statement.conflict_updates.iter().filter(is_possible) {
             self.mark_guesses(&mut insert, update);
         }
@@ -268,8 +276,8 @@ impl Resolver<'_> {
         for (column, datum) in
             insert.assignments.iter_mut().filter(|(column, _)| !table.key.contains(column))
         {
-            if let Some(datum) = datum.as_mut().filter(|own| !is_unknown(&own.value)) {
-                let updated = known.iter().find(|(own, _)| own == column);
+            if let Some(datum) = datum.as_mut().filter(|datum| !is_unknown(&datum.value)) {
+                let updated = known.iter().find(|(candidate, _)| candidate == column);
                 if !datum.is_predicted && updated.is_none_or(|(_, value)| *value != datum.value) {
                     (datum.is_predicted, datum.is_guess) = (true, true);
                 }

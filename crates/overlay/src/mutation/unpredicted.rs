@@ -44,7 +44,12 @@ impl LoggedMutation {
             Vec::from_iter(statement.plan.assignments.iter().map(|(column, expr)| {
                 (statement.tables[0].columns[*column], evaluate_or_unknown(expr, &scope))
             }));
-        let find_value = |column| assignments.iter().find(|own| own.0 == column).map(|own| &own.1);
+        let find_value = |column| {
+            assignments
+                .iter()
+                .find(|assignment| assignment.0 == column)
+                .map(|assignment| &assignment.1)
+        };
         let fails_filter = || {
             query.test_filter(source, |column| find_value(column).unwrap_or(&Value::Unknown))
                 == Truth::NotTrue
@@ -56,11 +61,13 @@ impl LoggedMutation {
 
     /// Whether an insert conflicts with `row`, whose values are `image`, in other columns than its key.
     pub fn is_unkeyed_conflict(&self, row: &RowId, image: &Image) -> bool {
-        self.plan.statements.iter().flat_map(|own| &own.conflict_updates).any(|update| {
-            !update.plan.has_key()
-                && update.tables[0].id == row.table
-                && update.test_filter(&self.parameters, |column| image.get_datum(column))
-                    == Truth::True
-        })
+        self.plan.statements.iter().flat_map(|statement| &statement.conflict_updates).any(
+            |update| {
+                !update.plan.has_key()
+                    && update.tables[0].id == row.table
+                    && update.test_filter(&self.parameters, |column| image.get_datum(column))
+                        == Truth::True
+            },
+        )
     }
 }

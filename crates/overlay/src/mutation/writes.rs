@@ -33,8 +33,8 @@ impl Writes {
         let indexed = self.indexes[start..].iter().map(get_write);
         let unindexed = self.writes.iter().take_while(|_| self.indexes.is_empty());
         indexed
-            .take_while(move |own| own.row == *row)
-            .chain(unindexed.filter(move |own| own.row == *row))
+            .take_while(move |candidate| candidate.row == *row)
+            .chain(unindexed.filter(move |unindexed| unindexed.row == *row))
     }
 
     pub fn has_row(&self, row: &RowId) -> bool {

@@ -40,16 +40,16 @@ impl Prover<'_> {
         let (compiled, log) = (&self.query.sources[source], self.snapshot.rows.log);
         let is_copied = |(column, datum): &(usize, Option<Datum>)| {
             compiled.link_columns.contains(column)
-                && datum.iter().any(|own| own.ordinal != ANY_ORDINAL)
+                && datum.iter().any(|candidate| candidate.ordinal != ANY_ORDINAL)
         };
         let mut copies = Vec::new();
         for origin in keys.iter().map(|key| RowId { table: compiled.table.id, key: key.clone() }) {
             copies.extend(
                 (log.iter_reading_writes(&origin, self.snapshot.range.watermark))
-                    .filter(|own| {
-                        own.row.table == origin.table && own.assignments.iter().any(is_copied)
+                    .filter(|write| {
+                        write.row.table == origin.table && write.assignments.iter().any(is_copied)
                     })
-                    .map(|own| own.row.key.clone()),
+                    .map(|write| write.row.key.clone()),
             );
         }
         copies.sort_unstable();
@@ -66,8 +66,10 @@ impl Prover<'_> {
                 return Some(row.id.clone());
             };
             let (origin, _) = (mutation.find_only_write(&row.id)?.find_copied_column(column))
-                .filter(|own| (own.0.table, own.1) == (row.id.table, column))
-                .filter(|own| !mutation.writes.has_row(&own.0))?;
+                .filter(|copied_column| {
+                    (copied_column.0.table, copied_column.1) == (row.id.table, column)
+                })
+                .filter(|column| !mutation.writes.has_row(&column.0))?;
             (row, last_id) = (self.visit_row(origin), mutation.id - 1);
         }
         None
@@ -91,10 +93,11 @@ impl Prover<'_> {
         };
         remaining_count.set(remaining_count.get().checked_sub(1)?);
         mutation.find_only_write(&row.id)?.evaluate_from_rows(column, |origin: RowId, column| {
-            let mut earlier = mutation.iter_written_rows().take_while(|own| **own != row.id);
+            let mut earlier =
+                mutation.iter_written_rows().take_while(|written_row| **written_row != row.id);
             let is_written_first = origin != row.id
                 && mutation.writes.has_row(&origin)
-                && earlier.any(|own| *own == origin);
+                && earlier.any(|candidate| *candidate == origin);
             let end_id = mutation.id + u64::from(is_written_first);
             let datum =
                 self.compute_datum(&self.visit_row(origin), column, end_id, remaining_count);

@@ -27,7 +27,7 @@ pub(super) struct LinkSide {
 
 impl LinkSide {
     fn set_former_values<'a>(&mut self, data: impl Iterator<Item = Option<&'a Datum>>) {
-        for (index, datum) in data.enumerate().filter_map(|(index, own)| Some((index, own?))) {
+        for (index, datum) in data.enumerate().filter_map(|(index, item)| Some((index, item?))) {
             self.former_values.get_or_insert_with(|| self.values.clone())[index] =
                 datum.get_certain_value().clone();
         }
@@ -154,7 +154,7 @@ impl<'a> Prover<'a> {
         // The log finds a written row by its image, which may be the newer copy.
         let estimated = row.estimate.get_value(column, Phase::After);
         let is_contradicted =
-            |own: &Value| !is_unknown(own) && !is_unknown(estimated) && own != estimated;
+            |value: &Value| !is_unknown(value) && !is_unknown(estimated) && value != estimated;
         if row.state.is_written && former.is_some_and(is_contradicted) {
             return Value::Unknown;
         }
@@ -250,7 +250,7 @@ impl<'a> Prover<'a> {
                 (&[][..], &[][..])
             };
             let mut keys =
-                Vec::from_iter(self.iter_rolled_back_rows(source).map(|own| own.key.clone()));
+                Vec::from_iter(self.iter_rolled_back_rows(source).map(|row| row.key.clone()));
             rollback = self.find_parents_of_rollbacks(source, &mut keys);
             // The log has a written witness under the link of its image, which can be the older one.
             let former_rows = self.former_rows.iter().filter(|(row, (_, sources))| {
@@ -303,9 +303,9 @@ impl<'a> Prover<'a> {
             rollback = RollbackEffect::new(Truth::Unknown);
         } else if self.has_rolled_back_input(&compiled.outer_reads) {
             self.bind_row(source, Binding::default());
-            let own = self.test_residual(source, false).rollback;
-            rollback.may_gain |= own.may_gain;
-            rollback.may_lose |= own.may_lose;
+            let own_rollback = self.test_residual(source, false).rollback;
+            rollback.may_gain |= own_rollback.may_gain;
+            rollback.may_lose |= own_rollback.may_lose;
         }
         if has_every_row && link.former_values.is_none()
             || link.get_former_values().contains(&Value::Null)
@@ -343,7 +343,7 @@ impl<'a> Prover<'a> {
         };
         own.filter.is_empty()
             && own.residual.is_empty()
-            && own.link.iter().any(|own| own.has_foreign_key && is_not_null(own))
+            && own.link.iter().any(|item| item.has_foreign_key && is_not_null(item))
     }
 
     fn test_candidate(
@@ -363,8 +363,8 @@ impl<'a> Prover<'a> {
             .extract_key(&compiled.link_columns, &link.values)
             .is_some_and(|values| encode_key(&values) == key);
         let row = self.get_row(source, key);
-        let own = self.get_side(&row, &compiled.link_columns);
-        let is_changed = link.is_changed || own.is_changed && !row.state.is_new;
+        let side = self.get_side(&row, &compiled.link_columns);
+        let is_changed = link.is_changed || side.is_changed && !row.state.is_new;
         let has_foreign_key =
             self.query.plan.sources[source].link.iter().any(|link| link.has_foreign_key);
         // A foreign key lets no confirmed row refer to a row whose insert is rejected.
@@ -375,7 +375,7 @@ impl<'a> Prover<'a> {
             let mut columns = compiled.link_columns.iter();
             columns.any(|&column| is_unknown(&self.prove_datum(&row, column).value))
         };
-        let after = match compare_link(&link.values, &own.values) {
+        let after = match compare_link(&link.values, &side.values) {
             _ if path.is_some() && !is_changed => Truth::True,
             // The root has left, so this witness may have moved. It must not hide a pending one.
             Truth::True if self.standard == Standard::Retention && is_assumed() => Truth::Unknown,
@@ -402,12 +402,13 @@ impl<'a> Prover<'a> {
             _ => after,
         };
         self.linked_rows.extend([before, after].contains(&Truth::True).then(|| row.id.clone()));
-        let mut outcome = Outcome::new(before, after, is_changed, link.is_recent || own.is_recent);
-        if link.former_values.is_some() || own.former_values.is_some() && !is_unreferenced {
-            let former = compare_link(link.get_former_values(), own.get_former_values());
+        let mut outcome = Outcome::new(before, after, is_changed, link.is_recent || side.is_recent);
+        if link.former_values.is_some() || side.former_values.is_some() && !is_unreferenced {
+            let former = compare_link(link.get_former_values(), side.get_former_values());
             outcome = outcome.with_rollback(RollbackEffect::new(former));
         }
-        let may_match = |own: Outcome| own.after != Truth::NotTrue || own.rollback.may_lose;
+        let may_match =
+            |outcome: Outcome| outcome.after != Truth::NotTrue || outcome.rollback.may_lose;
         let is_listed = path.is_some();
         let binding = Binding { row: Some(Rc::clone(&row)), confirmed: path, ..Binding::default() };
         if may_match(outcome) {
@@ -418,7 +419,7 @@ impl<'a> Prover<'a> {
             // A membership that holds every match would have the row.
             let lacks_row = |index| row.holders.iter().all(|holder| holder.0 != index);
             if after == Truth::Unknown
-                && !own.is_changed
+                && !side.is_changed
                 && !filter.may_gain
                 && self.iter_complete_memberships(source, link).any(lacks_row)
             {
@@ -436,7 +437,7 @@ impl<'a> Prover<'a> {
             || is_listed
             || after == Truth::True
             || compare_link(&link.values, &values_before) == Truth::True
-            || own.is_recent
+            || side.is_recent
                 && self
                     .snapshot
                     .rows

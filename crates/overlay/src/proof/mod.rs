@@ -220,7 +220,7 @@ impl<'a> Prover<'a> {
         self.has_partial_entry = std::ptr::eq(query, self.query)
             && query.plan.key_fields.iter().any(|&field| query.plan.is_hash_field(field))
             || strip_ranks(former_entry.get_fields()).len() == query.plan.fields.len()
-                && query.sources.iter().any(|own| own.kind == Some(LinkKind::Subquery));
+                && query.sources.iter().any(|source| source.kind == Some(LinkKind::Subquery));
         self
     }
 
@@ -334,7 +334,7 @@ impl<'a> Prover<'a> {
         let Some(&ColumnRef { source, .. }) = reads.columns.first() else { return false };
         self.bindings[source].may_only_be_lost
             && reads.subqueries.is_empty()
-            && reads.columns.iter().all(|own| own.source == source)
+            && reads.columns.iter().all(|column| column.source == source)
             && {
                 let row = vec![Value::Null; self.query.sources[source].origins.len()];
                 let scope = muster_plan::RowScope { row: &row, parameters: &self.query.parameters };
@@ -440,10 +440,10 @@ impl<'a> Prover<'a> {
             let columns = &compiled.parent_link_columns;
             !self.bindings[compiled.parent].is_recent
                 && !columns.iter().any(|&column| self.is_recent(parent, column))
-                && (columns.iter().zip(&compiled.link_columns)).all(|(&own, &other)| {
+                && (columns.iter().zip(&compiled.link_columns)).all(|(&candidate, &other)| {
                     let expected = row.estimate.get_value(other, Phase::After);
-                    match parent.estimate.get_value(own, Phase::After) {
-                        Value::Unknown => self.prove_datum(parent, own).value == *expected,
+                    match parent.estimate.get_value(candidate, Phase::After) {
+                        Value::Unknown => self.prove_datum(parent, candidate).value == *expected,
                         value => value == expected,
                     }
                 })
@@ -460,7 +460,7 @@ impl<'a> Prover<'a> {
         let get_value = |column| match compiled
             .table
             .find_plan_column(column)
-            .map(|own| &compiled.origins[own])
+            .map(|plan_column| &compiled.origins[plan_column])
         {
             Some(Origin::Constant(value)) => value,
             _ => row.get_proven_datum(column, Phase::After).get_certain_value(),
@@ -503,10 +503,10 @@ impl<'a> Prover<'a> {
                 let is_shared = || {
                     let fingerprint = other.get_filter_fingerprints(0)[index];
                     let mut sources = (0..self.query.sources.len())
-                        .filter(|&own| self.query.sources[own].table.id != row.id.table);
-                    sources
-                        .any(|own| self.query.get_filter_fingerprints(own).contains(&fingerprint))
-                        && !is_implied((self.query, source), (other, 0), index)
+                        .filter(|&index| self.query.sources[index].table.id != row.id.table);
+                    sources.any(|source| {
+                        self.query.get_filter_fingerprints(source).contains(&fingerprint)
+                    }) && !is_implied((self.query, source), (other, 0), index)
                         && test_conjunct(index, &|column| {
                             row.estimate.get_datum(column, Phase::Before).clone()
                         }) != Truth::NotTrue

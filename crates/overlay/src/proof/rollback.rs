@@ -87,7 +87,7 @@ impl<'a> Prover<'a> {
     /// Call `test_inputs` first.
     pub(super) fn has_rolled_back_input(&self, reads: &Reads) -> bool {
         let mut subqueries = reads.subqueries.iter().filter_map(|&source| self.witnesses[source]);
-        subqueries.any(|own| own.rollback.may_gain || own.rollback.may_lose)
+        subqueries.any(|subquery| subquery.rollback.may_gain || subquery.rollback.may_lose)
             || reads.columns.iter().any(|&column| {
                 self.find_bound_former_datum(column.source, self.query.get_column_number(column))
                     .is_some()
@@ -141,8 +141,8 @@ impl<'a> Prover<'a> {
             }
             _ => return None,
         };
-        let [left, right] =
-            operands.map(|own| Box::new(Expr::Literal(own, comparison.operand_type.clone())));
+        let [left, right] = operands
+            .map(|operand| Box::new(Expr::Literal(operand, comparison.operand_type.clone())));
         let expr = Expr::Compare { comparison: comparison.clone(), left, right };
         match PhaseScope(self, Phase::After).evaluate(&expr) {
             Value::Bool(is_relaxed) => Some(is_relaxed),
@@ -163,7 +163,11 @@ impl<'a> Prover<'a> {
 
     /// Adds the rollback of an insert or a delete to `presence`, which says whether `row` exists.
     pub(super) fn add_presence_rollback(&self, row: &RowId, presence: Outcome) -> Outcome {
-        match self.recent.filter(|_| self.rolled_back_rows.contains(row)).map(|own| own.rollbacks) {
+        match self
+            .recent
+            .filter(|_| self.rolled_back_rows.contains(row))
+            .map(|recent| recent.rollbacks)
+        {
             Some(rollbacks) if rollbacks.has_insertion(row) => {
                 presence.with_fact(Truth::NotTrue).with_rollback(RollbackEffect::new(Truth::True))
             }
@@ -205,7 +209,8 @@ impl<'a> Prover<'a> {
                             .table
                             .extract_key(&compiled.parent_link_columns, &side.values)
                     });
-                if let Some(values) = parent_key.flatten().filter(|own| !own.iter().any(is_unknown))
+                if let Some(values) =
+                    parent_key.flatten().filter(|item| !item.iter().any(is_unknown))
                 {
                     keys.push(encode_key(&values));
                     continue;
@@ -214,7 +219,7 @@ impl<'a> Prover<'a> {
                 let is_positive = compiled
                     .is_positive
                     .zip(sources[source].is_positive)
-                    .map(|(own, outer)| own == outer);
+                    .map(|(candidate, outer)| candidate == outer);
                 let (is_kept, is_negated) = (is_positive != Some(false), is_positive != Some(true));
                 effect.may_gain |= is_kept && may_gain || is_negated && may_lose;
                 effect.may_lose |= is_kept && may_lose || is_negated && may_gain;

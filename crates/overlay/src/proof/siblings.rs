@@ -17,7 +17,8 @@ use crate::tables::{encode_key, encode_lookup_key};
 fn find_only_source(expr: &Expr) -> Option<usize> {
     let Reads { columns, subqueries } = Reads::new([expr]);
     let source = columns.first()?.source;
-    (subqueries.is_empty() && columns.iter().all(|own| own.source == source)).then_some(source)
+    (subqueries.is_empty() && columns.iter().all(|column| column.source == source))
+        .then_some(source)
 }
 
 impl<'a> Prover<'a> {
@@ -48,7 +49,7 @@ impl<'a> Prover<'a> {
     pub(super) fn has_partners(&self, other: &Members, source: usize, values: &[Value]) -> bool {
         let query = &*other.query;
         if query.unhashed.is_some()
-            || query.sources.iter().any(|own| !own.residual_reads.is_empty())
+            || query.sources.iter().any(|source| !source.residual_reads.is_empty())
         {
             return false;
         }
@@ -96,7 +97,7 @@ impl<'a> Prover<'a> {
         if Reads::new([term])
             .columns
             .iter()
-            .any(|&own| row.is_changed(query.get_column_number(own)))
+            .any(|&column| row.is_changed(query.get_column_number(column)))
         {
             return false;
         }

@@ -185,7 +185,7 @@ impl SnapshotRow {
 
     /// Returns the value that `column` has at this position, or after the writes that follow it.
     pub fn get_proven_datum(&self, column: usize, phase: Phase) -> &Datum {
-        if let Some((_, datum)) = self.key.iter().find(|(own, _)| *own == column) {
+        if let Some((_, datum)) = self.key.iter().find(|(candidate, _)| *candidate == column) {
             return datum;
         }
         let datum = self.state.get_datum(column, phase);

@@ -34,7 +34,7 @@ fn accepted_rows_of_a_job_whose_claim_is_rejected_leave_with_their_verdicts_unle
                 continue;
             }
             wicklow.synchronize();
-            for (_, _, query, id) in BACKLOG[..=index].iter().filter(|own| !own.1) {
+            for (_, _, query, id) in BACKLOG[..=index].iter().filter(|item| !item.1) {
                 let context = format!("{query} after verdict {index}, mask {checkpoint_mask:b}");
                 // A later start of the job would bring the row back if the claim was needless.
                 let expected = if wicklow.is_held(query) { json!([id]) } else { json!([]) };

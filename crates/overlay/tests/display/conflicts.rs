@@ -119,7 +119,8 @@ fn row_stays_when_another_writer_moves_it_just_beyond_a_window_that_cannot_grow(
 /// The count's membership disproves the job, and no checkpoint may remove the list's edited row.
 #[test]
 fn list_marks_the_edited_job_that_its_count_has_disproved() {
-    let [list, count] = ["id", "count(*) AS total"].map(|own| format!("SELECT {own} {OPEN_JOBS}"));
+    let [list, count] =
+        ["id", "count(*) AS total"].map(|item| format!("SELECT {item} {OPEN_JOBS}"));
     let mut wicklow = create_wicklow(&[("open_jobs", &list), ("job_count", &count)]);
     wicklow.reassign_job(1, 2);
     wicklow.synchronize_except(&["open_jobs"]);

@@ -15,11 +15,11 @@ fn count_decisions(wicklow: &mut Wicklow, step: impl FnOnce(&mut Wicklow)) -> u6
 fn write_decides_no_more_rows_as_pending_writes_accumulate() {
     let mut failures = Vec::new();
     for (query, (name, write)) in
-        QUERIES.into_iter().flat_map(|own| WRITES.map(|write| (own, write)))
+        QUERIES.into_iter().flat_map(|query| WRITES.map(|write| (query, write)))
     {
         let mut wicklow = create_wicklow(query);
         let counts =
-            (1..=160).map(|number| count_decisions(&mut wicklow, |own| write(own, number)));
+            (1..=160).map(|number| count_decisions(&mut wicklow, |item| write(item, number)));
         let counts = Vec::from_iter(counts);
         let (early, late) = (&counts[118..120], &counts[158..]);
         if late[0] > early[0] || late[1] > early[1] {
@@ -60,9 +60,9 @@ fn checkpoint_of_an_unwritten_row_decides_no_more_rows_with_a_longer_backlog() {
 
 #[test]
 fn checkpoint_that_holds_no_query_reuses_the_results_of_its_trial() {
-    let [with_trial, without_trial] = [false, true].map(|skip_gate| {
+    let [with_trial, without_trial] = [false, true].map(|skip_query_hold| {
         let mut wicklow = create_backlog(40);
-        wicklow.device.options.faults.skip_gate = skip_gate;
+        wicklow.device.options.faults.skip_query_hold = skip_query_hold;
         wicklow.device.restart();
         wicklow.decide_mutation(true);
         count_decisions(&mut wicklow, Wicklow::synchronize)

@@ -129,7 +129,7 @@ fn write_takes_a_used_up_part_out_beside_a_trailing_large_set() {
 fn write_takes_a_used_up_part_out_beside_a_leading_large_set() {
     let names = crate::wicklow::CATALOG.queries.iter().map(|plan| &*plan.name);
     assert_write_removes_used_up_part(&Vec::from_iter(
-        names.filter(|&own| own != "parts_catalogue"),
+        names.filter(|&name| name != "parts_catalogue"),
     ));
 }
 

@@ -164,7 +164,7 @@ fn results_without_retention_flicker_and_lose_written_rows() {
 
 #[test]
 fn advancing_every_query_flickers() {
-    assert_detected(Faults { skip_gate: true, ..Faults::default() }, Rule::Flicker);
+    assert_detected(Faults { skip_query_hold: true, ..Faults::default() }, Rule::Flicker);
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn find_difference(
     may_retain_rows: bool,
 ) -> Option<String> {
     let [ids, skus, prices] =
-        ["id", "sku", "list_price"].map(|own| wicklow.get_column("all_parts", own));
+        ["id", "sku", "list_price"].map(|item| wicklow.get_column("all_parts", item));
     let (result, mut missing) = (wicklow.get_result("all_parts"), expected.clone());
     let has_right_rows = result.rows.iter().enumerate().all(|(index, row)| {
         match missing.remove(&ids[index].as_i64().unwrap()) {
@@ -156,7 +156,7 @@ fn run_history(mut wicklow: Wicklow, seed: u64) -> Result<(), Vec<String>> {
         // A write that would fail has no expected effect.
         let expected = accepted.iter().chain(&pending).try_fold(members.clone(), apply_write);
         if let Some(text) =
-            expected.and_then(|own| find_difference(&mut wicklow, &own, has_other_writer))
+            expected.and_then(|expected| find_difference(&mut wicklow, &expected, has_other_writer))
         {
             trace.push(text);
             return Err(trace);
@@ -194,7 +194,7 @@ fn upsert_holds_its_list_when_another_writer_deletes_the_conflicting_row() {
 fn upserts_and_statements_without_a_key_equal_the_model_in_random_histories() {
     let catalog = create_wicklow().catalog;
     let count =
-        std::env::var("MUSTER_HISTORY_COUNT").map_or(HISTORY_COUNT, |own| own.parse().unwrap());
+        std::env::var("MUSTER_HISTORY_COUNT").map_or(HISTORY_COUNT, |item| item.parse().unwrap());
     let mut traces = Vec::from_iter(
         (0..count)
             .filter_map(|seed| run_history(Wicklow::with_catalog(catalog.clone()), seed).err()),

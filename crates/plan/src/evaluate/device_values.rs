@@ -79,7 +79,9 @@ impl Parameter {
     }
 
     pub fn is_clock(&self) -> bool {
-        self.device_value.as_ref().is_some_and(|own| !matches!(own.formula, Formula::Limit(_)))
+        self.device_value
+            .as_ref()
+            .is_some_and(|device_value| !matches!(device_value.formula, Formula::Limit(_)))
     }
 }
 
@@ -103,12 +105,16 @@ impl DeviceClock {
         let mut values = Vec::with_capacity(parameters.len());
         for (index, parameter) in parameters.iter().enumerate() {
             values.push(match &parameter.device_value {
-                Some(own) => self.evaluate_formula(&own.formula, &values)?,
+                Some(device_value) => self.evaluate_formula(&device_value.formula, &values)?,
                 None => declared[index].clone(),
             });
         }
         for (parameter, value) in parameters.iter().zip(&mut values) {
-            if parameter.device_value.as_ref().is_some_and(|own| own.is_intermediate) {
+            if parameter
+                .device_value
+                .as_ref()
+                .is_some_and(|device_value| device_value.is_intermediate)
+            {
                 *value = Value::Null;
             }
         }
@@ -170,7 +176,9 @@ impl DeviceClock {
         let add = |time, months, days, microseconds| {
             apply_function(Function::Add, &[time, Value::Interval { months, days, microseconds }])
         };
-        for (months, days) in [(months, 0), (0, days)].into_iter().filter(|own| *own != (0, 0)) {
+        for (months, days) in
+            [(months, 0), (0, days)].into_iter().filter(|candidate| *candidate != (0, 0))
+        {
             let local_time = add(self.convert_to_local_time(instant)?, months, days, 0)?;
             instant = self.convert_to_instant(local_time)?;
         }

@@ -140,10 +140,10 @@ impl serde::Serialize for Spliced<'_> {
                 .map_err(serde::ser::Error::custom)?
                 .serialize(serializer),
             (None, Json::Array(elements)) => {
-                serializer.collect_seq(elements.iter().map(|own| Self(own, is_spliced)))
+                serializer.collect_seq(elements.iter().map(|element| Self(element, is_spliced)))
             }
             (None, Json::Object(members)) => serializer
-                .collect_map(members.iter().map(|(key, own)| (key, Self(own, is_spliced)))),
+                .collect_map(members.iter().map(|(key, item)| (key, Self(item, is_spliced)))),
             (None, _) => json.serialize(serializer),
         }
     }

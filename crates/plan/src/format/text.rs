@@ -116,7 +116,7 @@ fn format_float(float_type: &Type, value: f64) -> String {
     if !value.is_finite() {
         return value.to_string().replace("inf", "Infinity");
     }
-    let is_real = |own: f64| f64::from(own as f32) == own;
+    let is_real = |number: f64| f64::from(number as f32) == number;
     let (fixed, scientific, fixed_exponent_end) = match float_type {
         // See `MutationPlan::bind_arguments`.
         Type::Float4 if !is_real(value) && is_real(value.next_down()) => {

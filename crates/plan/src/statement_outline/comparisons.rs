@@ -55,10 +55,10 @@ impl Reader<'_> {
         is_value: bool,
     ) {
         let is_range =
-            self.tokens[range.clone()].iter().any(|own| own.is_any(&["<", "<=", ">", ">="]));
+            self.tokens[range.clone()].iter().any(|item| item.is_any(&["<", "<=", ">", ">="]));
         let parameters = self.list_parameters(operands.parameter_positions.clone());
         let parameters = parameters.chain(operands.inserted_parameters.iter().copied());
-        let is_argument = |own: &usize| !self.parameters[*own].is_claim;
+        let is_argument = |index: &usize| !self.parameters[*index].is_claim;
         let mut arguments = Vec::from_iter(parameters.filter(is_argument));
         let is_direct = !arguments.is_empty();
         arguments.extend(operands.indirect_parameters.iter().copied().filter(is_argument));
@@ -70,10 +70,10 @@ impl Reader<'_> {
             // column. In `SET stock = stock - :count WHERE stock >= :count`, the argument is an amount.
             // Neither says anything about the value that the device has seen.
             !(is_range && self.assigned_column.as_ref() == Some(name))
-                && arguments.iter().any(|&own| !(is_range && self.is_added_to(name, own)))
+                && arguments.iter().any(|&argument| !(is_range && self.is_added_to(name, argument)))
         };
         // In `(SELECT sum(amount) ...) >= :amount`, the argument is an amount too.
-        let is_balance = is_range && range.clone().any(|own| self.is_at(own, &["sum"]));
+        let is_balance = is_range && range.clone().any(|item| self.is_at(item, &["sum"]));
         let indirect =
             operands.indirect_names.iter().chain(&self.group_operands).filter(|_| !is_balance);
         let compared =
@@ -87,7 +87,10 @@ impl Reader<'_> {
                 }
             }
         }
-        if compared.iter().all(|own| own.relations.len() + own.outer_relations.len() == 0) {
+        if compared
+            .iter()
+            .all(|candidate| candidate.relations.len() + candidate.outer_relations.len() == 0)
+        {
             return;
         }
         let optional_parameter = self.find_optional_parameter(operands).filter(|_| !is_value);
@@ -104,10 +107,11 @@ impl Reader<'_> {
     }
 
     fn read_paired_columns(&mut self, range: &Range<usize>, names: &[Operand]) {
-        let positions =
-            range.clone().filter(|&own| self.is_column(own) && !self.is_at(own, TIME_KEYWORDS));
-        let column_names = Vec::from_iter(positions.filter_map(|own| self.get_name(own)));
-        let columns = Vec::from_iter(names.iter().filter(|own| column_names.contains(&own.name)));
+        let positions = range
+            .clone()
+            .filter(|&range| self.is_column(range) && !self.is_at(range, TIME_KEYWORDS));
+        let column_names = Vec::from_iter(positions.filter_map(|position| self.get_name(position)));
+        let columns = Vec::from_iter(names.iter().filter(|name| column_names.contains(&name.name)));
         for Operand { name, relations, outer_relations, .. } in
             columns.iter().filter(|_| columns.len() > 1)
         {
@@ -125,7 +129,7 @@ impl Reader<'_> {
             words
                 .iter()
                 .zip(position..)
-                .all(|(word, own)| own < range.end && self.is_at(own, &[word]))
+                .all(|(word, item)| item < range.end && self.is_at(item, &[word]))
         })?;
         Some(([range.start..position, position + words.len()..range.end], *result))
     }
@@ -133,13 +137,15 @@ impl Reader<'_> {
     /// Known only if one operand has the arguments and the other has the columns.
     fn find_result_if_different(&self, range: &Range<usize>, is_optional: bool) -> Option<bool> {
         let (sides, result) = self.split_comparison(range)?;
-        let sides = sides.map(|own| self.list_value_positions(own));
-        let is_test = |&own: &usize| self.is_at(own, OPERATORS) || self.is_at(own, TEST_KEYWORDS);
+        let sides = sides.map(|side| self.list_value_positions(side));
+        let is_test =
+            |&index: &usize| self.is_at(index, OPERATORS) || self.is_at(index, TEST_KEYWORDS);
         let is_mixed = |positions: &Vec<usize>| {
-            let is_column = |&own: &usize| self.is_column(own) && !self.is_inserted_value(own);
-            let is_argument = |&own: &usize| {
-                self.is_inserted_value(own)
-                    || self.list_parameters([own]).any(|index| !self.parameters[index].is_claim)
+            let is_column =
+                |&index: &usize| self.is_column(index) && !self.is_inserted_value(index);
+            let is_argument = |&item: &usize| {
+                self.is_inserted_value(item)
+                    || self.list_parameters([item]).any(|index| !self.parameters[index].is_claim)
             };
             positions.iter().any(is_column) && positions.iter().any(is_argument)
         };
@@ -181,7 +187,7 @@ impl Reader<'_> {
         let is_first_operand = self.is_at(position.checked_sub(2)?, &["coalesce"]);
         let fallback =
             is_first_operand.then(|| self.get_name(self.find_group_end(position - 1) - 1))??;
-        let use_count = operands.names.iter().filter(|own| own.name == fallback).count();
+        let use_count = operands.names.iter().filter(|name| name.name == fallback).count();
         self.list_parameters([position]).next().filter(|_| use_count == 2)
     }
 
@@ -206,16 +212,17 @@ impl Reader<'_> {
         if !self.is_at(sides[0].end, &["="]) {
             return;
         }
-        let [left, right] = sides.map(|own| {
+        let [left, right] = sides.map(|side| {
             let is_row =
-                self.is_at(own.start, &["("]) && self.find_group_end(own.start) + 1 == own.end;
-            if is_row { self.split_top(own.start + 1..own.end - 1, &[","]) } else { vec![own] }
+                self.is_at(side.start, &["("]) && self.find_group_end(side.start) + 1 == side.end;
+            if is_row { self.split_top(side.start + 1..side.end - 1, &[","]) } else { vec![side] }
         });
         for (left, right) in left.into_iter().zip(right) {
-            let [left, right] = [left, right].map(|own| self.remove_parameter_cast(own));
-            let is_exact = [&left, &right]
-                .iter()
-                .all(|own| own.len() == 1 || own.len() == 3 && self.is_at(own.start + 1, &["."]));
+            let [left, right] = [left, right].map(|item| self.remove_parameter_cast(item));
+            let is_exact = [&left, &right].iter().all(|candidate| {
+                candidate.len() == 1
+                    || candidate.len() == 3 && self.is_at(candidate.start + 1, &["."])
+            });
             let Some((left, right)) =
                 self.find_text_operand(left).zip(self.find_text_operand(right))
             else {
@@ -230,7 +237,7 @@ impl Reader<'_> {
                 let mut operands = Operands::default();
                 self.read_name(column, name.clone(), context, &mut operands);
                 let relations = operands.names[0].relations.iter();
-                for &index in relations.filter(|&&own| own >= context.first_constrained) {
+                for &index in relations.filter(|&&relation| relation >= context.first_constrained) {
                     let relation = &mut self.outline.relations[index];
                     relation.approximate_equalities.push((name.clone(), parameter));
                     relation.equalities.extend(is_exact.then(|| (name.clone(), parameter)));
@@ -243,7 +250,7 @@ impl Reader<'_> {
     pub(super) fn read_conflict_key(&mut self, start: usize) {
         let names = self.list_names(start..self.find_group_end(start));
         let StatementOutline { inserted_parameters, relations, .. } = &mut self.outline;
-        let equalities = inserted_parameters.iter().filter(|(own, _)| names.contains(own));
+        let equalities = inserted_parameters.iter().filter(|(item, _)| names.contains(item));
         relations[0].approximate_equalities.extend(equalities.cloned());
     }
 
@@ -270,18 +277,20 @@ impl Reader<'_> {
     /// The position of the only column or parameter of an expression that applies no more to it than
     /// [`TEXT_FUNCTIONS`] and casts to [`TEXT_TYPES`].
     pub(super) fn find_text_operand(&self, range: Range<usize>) -> Option<usize> {
-        let mut positions = self.remove_parameter_cast(range).filter(|&own| {
-            let is_type = self.is_at(own - 1, &["::", "as"]) && self.tokens[own].is_any(TEXT_TYPES);
-            let is_function = self.is_at(own, TEXT_FUNCTIONS) && self.is_at(own + 1, &["("]);
-            let is_punctuation = self.is_at(own, &["(", ")", ".", "::", "as"]);
-            !(is_type || is_function || is_punctuation || self.is_at(own + 1, &["."]))
+        let mut positions = self.remove_parameter_cast(range).filter(|&item| {
+            let is_type =
+                self.is_at(item - 1, &["::", "as"]) && self.tokens[item].is_any(TEXT_TYPES);
+            let is_function = self.is_at(item, TEXT_FUNCTIONS) && self.is_at(item + 1, &["("]);
+            let is_punctuation = self.is_at(item, &["(", ")", ".", "::", "as"]);
+            !(is_type || is_function || is_punctuation || self.is_at(item + 1, &["."]))
         });
         positions.next().filter(|_| positions.next().is_none())
     }
 
     /// Whether an update of the statement adds `parameter` to the column, or subtracts it.
     fn is_added_to(&self, name: &Name, parameter: usize) -> bool {
-        let mut updates = self.statement.iter_branches().filter(|own| own.action == Action::Update);
+        let mut updates =
+            self.statement.iter_branches().filter(|branch| branch.action == Action::Update);
         updates.any(|statement| {
             statement.assignments.iter().any(|(column, expr)| {
                 statement.rows[0].table.columns[*column].name == *name

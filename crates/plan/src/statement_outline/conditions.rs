@@ -300,9 +300,10 @@ impl Reader<'_> {
             let has_alias =
                 |&&index: &&usize| Some(&self.outline.relations[index].alias) == alias.as_ref();
             if self.is_at(position - 2, &["excluded"]) {
-                let values = self.inserted_values.iter().filter(|(own, _)| *own == name);
+                let values =
+                    self.inserted_values.iter().filter(|(candidate, _)| *candidate == name);
                 let positions = values.flat_map(|(_, value)| value.clone());
-                if positions.clone().any(|own| self.is_column(own)) {
+                if positions.clone().any(|position| self.is_column(position)) {
                     operands.inserted_parameters.extend(&self.derived_parameters);
                 }
                 operands.inserted_parameters.extend(self.list_parameters(positions));
@@ -313,7 +314,7 @@ impl Reader<'_> {
             if !context
                 .visible
                 .iter()
-                .any(|own| has_alias(&own) && !self.outline.relations[*own].is_hidden)
+                .any(|item| has_alias(&item) && !self.outline.relations[*item].is_hidden)
             {
                 self.read_derived_name(position, &name, operands);
             }
@@ -337,8 +338,9 @@ impl Reader<'_> {
             (self.outline.relations.len(), self.is_at(range.start, &["with"]));
         let outer_has_unknown_form = std::mem::replace(&mut self.has_unknown_form, is_with);
         let name_count = operands.names.len();
-        let paired_counts =
-            Vec::from_iter(self.outline.relations.iter().map(|own| own.paired_columns.len()));
+        let paired_counts = Vec::from_iter(
+            self.outline.relations.iter().map(|relation| relation.paired_columns.len()),
+        );
         for branch in self.split_top(range.clone(), SET_OPERATORS) {
             // The queries of WITH, or a branch in parentheses.
             let select = self.find_top(branch.clone(), &["select"]);
@@ -355,13 +357,15 @@ impl Reader<'_> {
         for operand in operands.names[name_count..].iter_mut().filter(|_| is_with) {
             (operand.rows, operand.subquery_ranges) = (OperandRows::Any, Vec::new());
             // `read_row_set` adds the columns of the outer relations.
-            operand.relations.retain(|&own| own >= first_relation);
+            operand.relations.retain(|&relation| relation >= first_relation);
             operand.outer_relations.clear();
         }
         self.read_row_set(&range, first_relation, context.visible, operands);
         // Each of its columns then counts as compared with its arguments.
         if self.has_unknown_form
-            && self.list_parameters(range.clone()).any(|own| !self.parameters[own].is_claim)
+            && self
+                .list_parameters(range.clone())
+                .any(|parameter| !self.parameters[parameter].is_claim)
         {
             for (index, relation) in self.outline.relations.iter_mut().enumerate() {
                 relation.paired_columns.truncate(paired_counts.get(index).copied().unwrap_or(0));
@@ -385,7 +389,7 @@ impl Reader<'_> {
             if self.is_at(item.end - 1, &["*"]) {
                 self.derived_tables[derived_count..]
                     .iter()
-                    .for_each(|own| own.add_operands(operands));
+                    .for_each(|table| table.add_operands(operands));
             }
             self.read_value(item, context, operands);
         }
@@ -403,16 +407,16 @@ impl Reader<'_> {
         {
             return;
         }
-        for (own, other) in [(first, second), (second, first)] {
-            for &index in &own.relations {
+        for (item, other) in [(first, second), (second, first)] {
+            for &index in &item.relations {
                 let relation = &mut self.outline.relations[index];
-                relation.joined_columns.push(own.name.clone());
+                relation.joined_columns.push(item.name.clone());
                 let others = other.relations.iter().filter(|_| index >= context.first_constrained);
                 // A table is not joined with itself, so an unqualified name is then the target's.
                 let others = others.map(|&other| if other == index { 0 } else { other });
                 relation
                     .joins
-                    .extend(others.map(|joined| (own.name.clone(), joined, other.name.clone())));
+                    .extend(others.map(|joined| (item.name.clone(), joined, other.name.clone())));
             }
         }
     }

@@ -44,7 +44,7 @@ impl Reader<'_> {
         {
             self.split_top(inner, &["join"])
                 .into_iter()
-                .for_each(|own| self.read_from_item(own, context));
+                .for_each(|item| self.read_from_item(item, context));
             self.has_unknown_form = true;
         } else if self.is_at(start, &["("]) || is_function {
             self.read_derived_table(start..end, context);
@@ -65,27 +65,29 @@ impl Reader<'_> {
         // A function may compare any of its arguments with another.
         self.has_unknown_form |= open > item.start
             && !operands.parameter_positions.is_empty()
-            && inner.clone().any(|own| self.is_column(own));
+            && inner.clone().any(|item| self.is_column(item));
         let relations = &mut self.outline.relations[first_relation..];
-        relations.iter_mut().for_each(|own| own.is_hidden = true);
+        relations.iter_mut().for_each(|relation| relation.is_hidden = true);
         let keeps_names = !relations.is_empty()
             && self.is_at(inner.start, &["select"])
             && !operands.has_derived_name
             && !self.has_top(&(inner.end + 1..item.end), &["("])
-            && ![SET_OPERATORS, ROW_SET_KEYWORDS].iter().any(|own| self.has_top(&inner, own));
+            && ![SET_OPERATORS, ROW_SET_KEYWORDS].iter().any(|item| self.has_top(&inner, item));
         let columns = self.list_selected_items(&inner);
-        let is_plain = |own: &&Range<usize>| {
-            keeps_names && (own.len() == 1 || own.len() == 3 && self.is_at(own.start + 1, &["."]))
+        let is_plain = |candidate: &&Range<usize>| {
+            keeps_names
+                && (candidate.len() == 1
+                    || candidate.len() == 3 && self.is_at(candidate.start + 1, &["."]))
         };
-        if keeps_names && columns.iter().all(|own| is_plain(&own)) {
+        if keeps_names && columns.iter().all(|column| is_plain(&column)) {
             return;
         }
         let plain_names =
-            columns.iter().filter(is_plain).filter_map(|own| self.get_name(own.end - 1));
-        let names = operands.names.into_iter().map(|own| Operand {
+            columns.iter().filter(is_plain).filter_map(|column| self.get_name(column.end - 1));
+        let names = operands.names.into_iter().map(|name| Operand {
             rows: OperandRows::Any,
             subquery_ranges: Vec::new(),
-            ..own
+            ..name
         });
         let parameters = self.list_parameters(operands.parameter_positions);
         let parameters =
@@ -106,7 +108,7 @@ impl Reader<'_> {
         // VALUES and the functions of JSON name their columns by themselves.
         let is_implicit =
             alias.is_none() && (matches!(&**name, "key" | "value") || name.starts_with("column"));
-        for table in self.derived_tables.iter().filter(|own| !own.plain_names.contains(name)) {
+        for table in self.derived_tables.iter().filter(|table| !table.plain_names.contains(name)) {
             if self.is_column(position)
                 && (is_implicit || table.names.contains(alias.as_ref().unwrap_or(name)))
             {
@@ -133,8 +135,8 @@ impl Reader<'_> {
             before,
             &["exists", "in", "any", "some", "all", "from", "join", "lateral", "using"],
         ) && !self.is_at(before.saturating_sub(1), &["distinct"]);
-        let may_aggregate = |own: &Range<usize>| {
-            self.has_top(own, &["(", "case"]) && self.find_text_operand(own.clone()).is_none()
+        let may_aggregate = |item: &Range<usize>| {
+            self.has_top(item, &["(", "case"]) && self.find_text_operand(item.clone()).is_none()
         };
         let offset = self.find_top(subquery.clone(), &["offset"])..subquery.end;
         let compares_count =
@@ -144,14 +146,17 @@ impl Reader<'_> {
             operands.has_derived_name = true;
             operands.indirect_parameters.extend(self.list_parameters(subquery.clone()));
             let names = self.list_names(subquery.clone()).into_iter();
-            let is_column =
-                |name: &Name| visible.iter().all(|&own| self.outline.relations[own].alias != *name);
+            let is_column = |name: &Name| {
+                visible.iter().all(|&item| self.outline.relations[item].alias != *name)
+            };
             // Of the target, a subquery can read only the current row.
             let get_alias = |index: usize| &self.outline.relations[index].alias;
             let (target, others): (Vec<_>, Vec<_>) = visible.iter().partition(|&&index| {
                 index == 0
                     && self.statement.action != Action::Call
-                    && visible.iter().all(|&own| own == 0 || get_alias(own) != get_alias(0))
+                    && visible
+                        .iter()
+                        .all(|&candidate| candidate == 0 || get_alias(candidate) != get_alias(0))
             });
             for name in names.filter(is_column) {
                 for (relations, rows) in
@@ -174,7 +179,7 @@ impl Reader<'_> {
                 let names = [relation.alias.clone(), ROW_SET.into()];
                 operands
                     .indirect_names
-                    .extend(names.map(|own| create_operand(own, vec![index], OperandRows::Any)));
+                    .extend(names.map(|name| create_operand(name, vec![index], OperandRows::Any)));
             }
         } else if self.has_top(subquery, &ROW_SET_KEYWORDS[1..])
             || self.list_selected_items(subquery).iter().any(may_aggregate)
@@ -184,8 +189,9 @@ impl Reader<'_> {
                 self.list_names(self.find_top(subquery.clone(), &["from"])..subquery.end);
             let mut names = self.list_row_set_operands(subquery, first_relation, OperandRows::Any);
             names.retain(|Operand { name, .. }| {
-                let is_aggregated = |own: &Operand| {
-                    own.name == *name && own.relations.iter().any(|&index| index >= first_relation)
+                let is_aggregated = |operand: &Operand| {
+                    operand.name == *name
+                        && operand.relations.iter().any(|&index| index >= first_relation)
                 };
                 tail_names.contains(name) || !operands.names.iter().any(is_aggregated)
             });
@@ -210,13 +216,13 @@ impl Reader<'_> {
         let relations = &self.outline.relations;
         let names = block
             .clone()
-            .filter(|&own| own > 0 && self.is_column(own))
-            .filter_map(|own| self.get_name(own));
+            .filter(|&block| block > 0 && self.is_column(block))
+            .filter_map(|item| self.get_name(item));
         let names = names
-            .filter(|name| relations.iter().all(|own| own.alias != *name))
+            .filter(|name| relations.iter().all(|relation| relation.alias != *name))
             .chain([ROW_SET.into()]);
         names
-            .map(|own| create_operand(own, (first_relation..relations.len()).collect(), rows))
+            .map(|name| create_operand(name, (first_relation..relations.len()).collect(), rows))
             .collect()
     }
 }

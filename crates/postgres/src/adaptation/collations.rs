@@ -66,7 +66,9 @@ pub(super) fn list_requirements(
     let mut requirements = Vec::new();
     for (source, table) in plan.sources.iter().map(|source| &source.table).enumerate() {
         for compiled in collations.iter().filter(|compiled| compiled.table == table.name) {
-            if let Some(column) = table.columns.iter().position(|own| own.name == compiled.column) {
+            if let Some(column) =
+                table.columns.iter().position(|column| column.name == compiled.column)
+            {
                 let needs_locale = columns.contains(&ColumnRef { source, column });
                 requirements
                     .push(CollationRequirement { compiled: compiled.clone(), needs_locale });

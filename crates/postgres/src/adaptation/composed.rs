@@ -39,7 +39,9 @@ fn create_type(scalar_type: Type, is_array: bool) -> Type {
 fn get_rank(value_type: &Type) -> Option<usize> {
     use Type::*;
     let value_type = value_type.get_scalar_type().strip_modifier();
-    [Int2, Int4, Int8, Numeric(None), Float4, Float8].iter().position(|own| *own == value_type)
+    [Int2, Int4, Int8, Numeric(None), Float4, Float8]
+        .iter()
+        .position(|candidate| *candidate == value_type)
 }
 
 /// `parts` has the widenings of each part's columns and ranks.
@@ -48,7 +50,9 @@ pub(super) fn widen_query(query: &mut ComposedQuery, parts: &[Widenings]) {
     let outputs = query.columns.iter_mut().zip(&mut query.block.columns);
     for ((column, expr), widening) in outputs.zip(widenings) {
         // An installed application would get a wider integer as another type of its language.
-        let Some(widening) = widening.filter(|own| !own.new.is_integer()) else { continue };
+        let Some(widening) = widening.filter(|widening| !widening.new.is_integer()) else {
+            continue;
+        };
         if widening.old.is_integer() && !widening.has_fraction {
             let mut from = column.value_type.clone();
             widening.apply(&mut from);
@@ -98,11 +102,11 @@ fn widen_input(input: &mut BlockInput, parts: &[Widenings]) -> Widenings {
             pairs.map(|(matched, parent)| matched.or(parent)).collect()
         }
         BlockInput::Union(blocks) => {
-            let results = Vec::from_iter(blocks.iter_mut().map(|own| widen_block(own, parts)));
+            let results = Vec::from_iter(blocks.iter_mut().map(|block| widen_block(block, parts)));
             let unify_column = |index: usize| {
                 let columns = blocks.iter_mut().map(|block| &mut block.columns[index]);
                 unify_types(
-                    columns.zip(results.iter().map(|own| own[index].clone())).collect(),
+                    columns.zip(results.iter().map(|result| result[index].clone())).collect(),
                     None,
                 )
             };
@@ -126,7 +130,7 @@ fn widen_aggregate(aggregate: &mut Aggregate, row: &Widenings) -> Option<Widenin
         (AggregateFunction::Sum | AggregateFunction::First | AggregateFunction::Array, _) => {}
         _ => return None,
     }
-    widening.map(|own| own.apply(&mut aggregate.result_type))
+    widening.map(|widening| widening.apply(&mut aggregate.result_type))
 }
 
 fn widen_order(order: &mut [OrderExpr], row: &Widenings) {
@@ -204,7 +208,7 @@ fn widen_operands(
     array_index: Option<usize>,
     row: &Widenings,
 ) -> Option<Widening> {
-    let widenings = Vec::from_iter(operands.iter_mut().map(|own| widen_expr(own, row)));
+    let widenings = Vec::from_iter(operands.iter_mut().map(|operand| widen_expr(operand, row)));
     unify_types(operands.into_iter().zip(widenings).collect(), array_index)
 }
 
@@ -215,14 +219,16 @@ fn unify_types(
     array_index: Option<usize>,
 ) -> Option<Widening> {
     let widenings = operands.iter().filter_map(|(_, widening)| widening.as_ref());
-    let widest = widenings.max_by_key(|own| (get_rank(&own.new), own.has_fraction))?.clone();
+    let widest =
+        widenings.max_by_key(|widening| (get_rank(&widening.new), widening.has_fraction))?.clone();
     // All integers have one representation, and so have all floats.
     if matches!(widest.new, Type::Numeric(_)) {
         for (index, (operand, widening)) in operands.into_iter().enumerate() {
-            if widening.is_none_or(|own| own.new != widest.new) {
-                let is_array = array_index.map_or(widest.is_array, |own| own == index);
+            if widening.is_none_or(|widening| widening.new != widest.new) {
+                let is_array =
+                    array_index.map_or(widest.is_array, |array_index| array_index == index);
                 let [from, to] =
-                    [Type::Int8, widest.new.clone()].map(|own| create_type(own, is_array));
+                    [Type::Int8, widest.new.clone()].map(|item| create_type(item, is_array));
                 add_cast(operand, from, to);
             }
         }

@@ -31,9 +31,10 @@ impl LabelRequirement {
         let own_columns = columns.iter().filter(|(table, _)| table == name);
         let column_types = own_columns
             .filter_map(|(_, column)| Some(facts.columns.get(column)?.type_description.to_type()));
-        let named_types =
-            enum_types.iter().filter(|own| columns.is_empty() && has_name(own, enum_name));
-        let lacks_label = |value_type: Type| matches!(value_type.get_scalar_type(), Type::Enum(own) if !own.labels.contains(label));
+        let named_types = enum_types
+            .iter()
+            .filter(|enum_type| columns.is_empty() && has_name(enum_type, enum_name));
+        let lacks_label = |value_type: Type| matches!(value_type.get_scalar_type(), Type::Enum(item) if !item.labels.contains(label));
         if column_types.chain(named_types.cloned()).any(lacks_label) {
             return Err(format!(
                 "the enum {enum_name} no longer has the label \"{label}\", which the query \
@@ -45,7 +46,7 @@ impl LabelRequirement {
 }
 
 fn has_name(value_type: &Type, name: &QualifiedName) -> bool {
-    matches!(value_type.get_scalar_type(), Type::Enum(own) if own.name == *name)
+    matches!(value_type.get_scalar_type(), Type::Enum(item) if item.name == *name)
 }
 
 /// The requirements of `plan`, of its composed query, and of those of its derived queries that
@@ -76,9 +77,9 @@ pub(super) fn list_requirements(
         });
     };
     let derived =
-        catalog.queries.iter().filter(|own| own.parent == Some(plan.id) && is_served(own));
-    for own in derived.map(|own| &**own).chain([plan]) {
-        own.iter_expressions().for_each(|expr| add_labels(own.get_definition_name(), expr));
+        catalog.queries.iter().filter(|query| query.parent == Some(plan.id) && is_served(query));
+    for item in derived.map(|derived| &**derived).chain([plan]) {
+        item.iter_expressions().for_each(|expr| add_labels(item.get_definition_name(), expr));
     }
     for query in catalog.iter_composed_queries(plan.get_definition_name()) {
         list_block_exprs(&query.block).into_iter().for_each(|expr| add_labels(&query.name, expr));
@@ -88,7 +89,7 @@ pub(super) fn list_requirements(
 
 fn list_columns(plan: &QueryPlan, enum_name: &QualifiedName) -> Vec<(QualifiedName, Name)> {
     let tables = plan.sources.iter().map(|source| &source.table);
-    let columns = tables.flat_map(|table| table.columns.iter().map(move |own| (table, own)));
+    let columns = tables.flat_map(|table| table.columns.iter().map(move |column| (table, column)));
     let columns = columns.filter(|(_, column)| has_name(&column.value_type, enum_name));
     columns.map(|(table, column)| (table.name.clone(), column.name.clone())).collect()
 }
@@ -96,13 +97,13 @@ fn list_columns(plan: &QueryPlan, enum_name: &QualifiedName) -> Vec<(QualifiedNa
 pub(super) fn list_block_exprs(block: &Block) -> Vec<&Expr> {
     let mut exprs =
         Vec::from_iter(block.columns.iter().chain(&block.filter).chain(&block.distinct));
-    exprs.extend(block.order.iter().map(|own| &own.expr));
+    exprs.extend(block.order.iter().map(|item| &item.expr));
     if let Some(grouping) = &block.grouping {
         exprs.extend(grouping.keys.iter().chain(&grouping.having));
         exprs.extend(grouping.aggregates.iter().flat_map(iter_aggregate_exprs));
     }
     for window in &block.windows {
-        exprs.extend(window.order.iter().map(|own| &own.expr).chain(&window.partition));
+        exprs.extend(window.order.iter().map(|item| &item.expr).chain(&window.partition));
         match &window.function {
             WindowFunction::Shift { value, default, .. } => exprs.extend([value, default]),
             WindowFunction::Aggregate { aggregate, .. } => {
@@ -111,7 +112,7 @@ pub(super) fn list_block_exprs(block: &Block) -> Vec<&Expr> {
             WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => {}
         }
     }
-    exprs.extend(block.subqueries.iter().flat_map(|own| list_block_exprs(&own.block)));
+    exprs.extend(block.subqueries.iter().flat_map(|subquery| list_block_exprs(&subquery.block)));
     if let BlockInput::Union(branches) = &block.input {
         exprs.extend(branches.iter().flat_map(list_block_exprs));
     }
@@ -119,6 +120,6 @@ pub(super) fn list_block_exprs(block: &Block) -> Vec<&Expr> {
 }
 
 fn iter_aggregate_exprs(aggregate: &Aggregate) -> impl Iterator<Item = &Expr> {
-    let order = aggregate.order.iter().map(|own| &own.expr);
+    let order = aggregate.order.iter().map(|item| &item.expr);
     aggregate.arguments.iter().chain(&aggregate.filter).chain(order)
 }

@@ -150,7 +150,8 @@ impl Adaptations {
                 let requirements = collations::list_requirements(catalog, plan, &compiled);
                 adaptations.collations.insert(plan.id, requirements);
                 if row.get(2) {
-                    let is_served = |own: &QueryPlan| !retired_ids.contains(&&own.id.0[..]);
+                    let is_served =
+                        |query_plan: &QueryPlan| !retired_ids.contains(&&query_plan.id.0[..]);
                     let requirements = labels::list_requirements(catalog, plan, is_served);
                     adaptations.labels.entry(plan.id).or_default().extend(requirements);
                 }

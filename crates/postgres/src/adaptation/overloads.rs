@@ -88,7 +88,8 @@ async fn find_new_overload<'a>(
     }));
     let path_sql = join(search_path, |schema| quote_identifier(schema));
     if let Some(source) = source.as_ref().filter(|_| !candidates.is_empty())
-        && let Some(statement) = source.query_statements.iter().find(|own| own.name == name)
+        && let Some(statement) =
+            source.query_statements.iter().find(|statement| statement.name == name)
         && let Ok(identities) =
             resolve_statement(client, &statement.sql, &statement.parameter_types, Some(&path_sql))
                 .await?

@@ -93,7 +93,9 @@ fn adapt_composed_query<'a>(
         part.columns = adaptation.plan.as_ref().unwrap_or(deployed).get_output_columns();
         let changes = part.columns.iter().map(|(name, _)| adaptation.field_changes.get(name));
         let widenings = changes.map(|change| {
-            change.filter(|own| !own.is_enum()).map(|own| Widening::new(&own.old, &own.new))
+            change
+                .filter(|change| !change.is_enum())
+                .map(|change| Widening::new(&change.old, &change.new))
         });
         widenings.chain(part.ranked_columns.iter().map(|_| None)).collect()
     };
@@ -113,14 +115,16 @@ pub(super) fn is_outdated(
 }
 
 pub(super) fn list_device_columns(catalog: &Catalog, plan: &QueryPlan) -> DeviceColumns {
-    let derived = Vec::from_iter(catalog.queries.iter().filter(|own| own.parent == Some(plan.id)));
+    let derived =
+        Vec::from_iter(catalog.queries.iter().filter(|query| query.parent == Some(plan.id)));
     let mut columns = DeviceColumns::new();
     for field in &plan.fields {
         let Some(change) = TypeChange::create_example(&field.value_type) else { continue };
         let is_composed = plan.is_part() && !change.is_enum();
         let field_changes = HashMap::from_iter([(field.name.clone(), change)]);
         let parent = Adaptation { plan: None, field_changes };
-        if is_composed || derived.iter().any(|own| adapt_derived_query(own, &[], &parent).is_some())
+        if is_composed
+            || derived.iter().any(|item| adapt_derived_query(item, &[], &parent).is_some())
         {
             super::collations::add_columns(&field.expr, &mut columns);
         }
@@ -156,8 +160,10 @@ fn adapt_query<'a>(
         adapted.sources[index].link.iter_mut().for_each(|link| link.has_foreign_key = false);
     }
     let (has_effect, field_changes) = retype_plan(&mut adapted, &changes, enum_types);
-    let has_device_effect =
-        device_columns.into_iter().flatten().any(|own| changes[own.source][own.column].is_some());
+    let has_device_effect = device_columns
+        .into_iter()
+        .flatten()
+        .any(|column| changes[column.source][column.column].is_some());
     let plan =
         (has_effect || has_device_effect || !broken_links.is_empty()).then(|| assign_id(adapted));
     Adaptation { plan, field_changes }
@@ -186,7 +192,7 @@ fn list_column_changes(
 ) -> ColumnChanges {
     let tables = plan.sources.iter().map(|source| &source.table);
     tables
-        .map(|table| table.columns.iter().map(|own| find_change(&table.name, own)).collect())
+        .map(|table| table.columns.iter().map(|column| find_change(&table.name, column)).collect())
         .collect()
 }
 
@@ -196,8 +202,8 @@ fn guarantees_partner(plan: &QueryPlan, index: usize, facts: &TableFacts) -> boo
     let source = &plan.sources[index];
     let Some(link) = &source.link else { return true };
     let parent_columns = &plan.sources[link.parent].table.columns;
-    let pairs = Vec::from_iter(link.columns.iter().map(|&(parent, own)| {
-        (parent_columns[parent].name.clone(), source.table.columns[own].name.clone())
+    let pairs = Vec::from_iter(link.columns.iter().map(|&(parent, item)| {
+        (parent_columns[parent].name.clone(), source.table.columns[item].name.clone())
     }));
     let has_key = facts.foreign_keys.iter().any(|key| {
         key.referenced_table == source.table.name
@@ -208,7 +214,7 @@ fn guarantees_partner(plan: &QueryPlan, index: usize, facts: &TableFacts) -> boo
     has_key
         && columns.all(|column| {
             column.is_nullable
-                || facts.columns.get(&column.name).is_some_and(|own| !own.is_nullable)
+                || facts.columns.get(&column.name).is_some_and(|column| !column.is_nullable)
         })
 }
 

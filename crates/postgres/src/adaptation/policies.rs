@@ -38,8 +38,8 @@ pub(super) fn list_declarations(
 
 /// A table that a query reads both with and without its policies has the compiled ones.
 fn list_part_declarations(catalog: &Catalog, part: &QueryPlan) -> Declarations {
-    let secured = catalog.secured_tables.iter().filter(|own| own.query == part.name);
-    secured.rev().map(|own| (own.table.clone(), own.compiled.clone())).collect()
+    let secured = catalog.secured_tables.iter().filter(|table| table.query == part.name);
+    secured.rev().map(|secured| (secured.table.clone(), secured.compiled.clone())).collect()
 }
 
 /// Release 5416902 did not declare the tables that had no row-level security.

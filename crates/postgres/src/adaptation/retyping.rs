@@ -54,8 +54,8 @@ impl TypeChange {
     pub fn create_example(planned: &Type) -> Option<Self> {
         let planned = planned.get_scalar_type();
         let actual = match planned {
-            Type::Enum(own) => {
-                Type::Enum(EnumType { name: own.name.clone(), labels: Vec::new() }.into())
+            Type::Enum(item) => {
+                Type::Enum(EnumType { name: item.name.clone(), labels: Vec::new() }.into())
             }
             _ => Type::Int8,
         };
@@ -65,9 +65,9 @@ impl TypeChange {
     /// The change of the enum that `expr` casts to, which need not be any column's type.
     pub fn find_for_cast(expr: &Expr, enum_types: &[Type]) -> Option<Self> {
         let Expr::Cast { to, .. } = expr else { return None };
-        let planned @ Type::Enum(own) = to.get_scalar_type() else { return None };
+        let planned @ Type::Enum(own_enum) = to.get_scalar_type() else { return None };
         let has_name =
-            |actual: &&Type| matches!(actual, Type::Enum(other) if other.name == own.name);
+            |actual: &&Type| matches!(actual, Type::Enum(other) if other.name == own_enum.name);
         Self::find(planned, enum_types.iter().find(has_name)?)
     }
 
@@ -174,7 +174,8 @@ impl Retyper<'_> {
 
     /// Retypes expressions that share one type, and returns its widest change.
     fn retype_operands(&mut self, mut operands: Vec<&mut Expr>) -> Option<TypeChange> {
-        let changes = Vec::from_iter(operands.iter_mut().filter_map(|own| self.retype(own)));
+        let changes =
+            Vec::from_iter(operands.iter_mut().filter_map(|operand| self.retype(operand)));
         let change = changes.into_iter().max_by_key(|change| change.new == Type::Int8)?;
         operands.into_iter().for_each(|operand| self.impose_type(operand, &change));
         Some(change)
@@ -193,7 +194,9 @@ impl Retyper<'_> {
             Expr::Cast { to, .. } if change.is_enum() => self.has_effect |= change.apply(to),
             Expr::Case { branches, otherwise } => {
                 let results = branches.iter_mut().map(|(_, result)| result);
-                results.chain([&mut **otherwise]).for_each(|own| self.impose_type(own, change));
+                results
+                    .chain([&mut **otherwise])
+                    .for_each(|result| self.impose_type(result, change));
             }
             Expr::Call {
                 function: Function::MakeArray | Function::Coalesce,

@@ -34,12 +34,15 @@ pub(super) async fn start_tls(
     host: &str,
 ) -> Result<TlsStream<TcpStream>, Error> {
     let connector = TlsConnector::from(Arc::new(create_client_config(tls)?));
-    let name = ServerName::try_from(host.to_owned()).map_err(|own| create_error(host, own))?;
+    let name = ServerName::try_from(host.to_owned()).map_err(|error| create_error(host, error))?;
     socket.write_u64(SSL_REQUEST).await?;
     if socket.read_u8().await? != b'S' {
         return Err(create_error(host, "the server does not support TLS"));
     }
-    connector.connect(name, socket).await.map_err(|own| create_error("TLS handshake failed", own))
+    connector
+        .connect(name, socket)
+        .await
+        .map_err(|error| create_error("TLS handshake failed", error))
 }
 
 fn create_error(subject: impl Display, cause: impl Display) -> Error {
@@ -48,7 +51,7 @@ fn create_error(subject: impl Display, cause: impl Display) -> Error {
 
 fn load_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-    certificates.map_err(|own| create_error(path.display(), own))
+    certificates.map_err(|error| create_error(path.display(), error))
 }
 
 #[expect(deprecated, reason = "the crate has no other provider than ring")]
@@ -59,7 +62,7 @@ fn create_client_config(tls: &TlsConfig) -> Result<ClientConfig, Error> {
     let (roots, provider) = (Arc::new(roots), Arc::new(rustls::crypto::ring::default_provider()));
     let signatures = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
         .build()
-        .map_err(|own| create_error(path.display(), own))?;
+        .map_err(|error| create_error(path.display(), error))?;
     let verifier =
         AuthorityVerifier { certificates, roots, provider: provider.clone(), signatures };
     let builder = ClientConfig::builder_with_provider(provider)
@@ -71,9 +74,9 @@ fn create_client_config(tls: &TlsConfig) -> Result<ClientConfig, Error> {
         (None, None) => Ok(builder.with_no_client_auth()),
         (Some(certificate_path), Some(key_path)) => {
             let key = PrivateKeyDer::from_pem_file(key_path)
-                .map_err(|own| create_error(key_path.display(), own))?;
+                .map_err(|error| create_error(key_path.display(), error))?;
             (builder.with_client_auth_cert(load_certificates(certificate_path)?, key))
-                .map_err(|own| create_error(certificate_path.display(), own))
+                .map_err(|error| create_error(certificate_path.display(), error))
         }
         _ => Err(create_error("sslcert and sslkey", "set both or neither")),
     }
@@ -98,7 +101,7 @@ impl ServerCertVerifier for AuthorityVerifier {
         _ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        if !self.certificates.iter().any(|own| own == end_entity) {
+        if !self.certificates.iter().any(|certificate| certificate == end_entity) {
             verify_server_cert_signed_by_trust_anchor(
                 &ParsedCertificate::try_from(end_entity)?,
                 &self.roots,

@@ -203,8 +203,12 @@ mod tests {
     fn parse(input: &str, home_directory: Option<&Path>) -> Result<Parsed, String> {
         let url = input.split(' ').next().unwrap();
         let variables = input.split(' ').skip(1).filter_map(|pair| pair.split_once('='));
-        let get_variable =
-            |name: &str| variables.clone().find(|own| own.0 == name).map(|own| own.1.to_owned());
+        let get_variable = |name: &str| {
+            variables
+                .clone()
+                .find(|variable| variable.0 == name)
+                .map(|variable| variable.1.to_owned())
+        };
         let parameters = Parameters::parse(url, get_variable)?;
         let configuration = Configuration::new(&parameters, home_directory)?;
         let endpoints = configuration.list_endpoints(&parameters)?;

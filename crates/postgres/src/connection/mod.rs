@@ -166,8 +166,11 @@ impl Connector {
         let reader = LimitedReader::new(reader);
         let (message_limit, socket) = (reader.limit.clone(), tokio::io::join(reader, writer));
         let (client, connection) = config.connect_raw(socket, NoTls).await.map_err(|error| {
-            match error.as_db_error().filter(|own| *own.code() == SqlState::PROTOCOL_VIOLATION) {
-                Some(own) if own.message().contains("options") => create_pooler_error(endpoint),
+            match error
+                .as_db_error()
+                .filter(|candidate| *candidate.code() == SqlState::PROTOCOL_VIOLATION)
+            {
+                Some(item) if item.message().contains("options") => create_pooler_error(endpoint),
                 _ => error.into(),
             }
         })?;
@@ -224,7 +227,7 @@ impl Connector {
             };
             answers.insert(index, answer);
         }
-        best.inspect(|own| self.newest_timeline.store(own.timeline, Ordering::Relaxed))
+        best.inspect(|best| self.newest_timeline.store(best.timeline, Ordering::Relaxed))
             .ok_or_else(|| Error::NoPrimary(Vec::from_iter(answers.into_values()).join("; ")))
     }
 

@@ -75,7 +75,7 @@ impl Parameters {
         }
         for (name, variable, supported) in FIXED {
             if let Some(value) = parameters.get(name)
-                && !supported.iter().any(|own| own.eq_ignore_ascii_case(value))
+                && !supported.iter().any(|item| item.eq_ignore_ascii_case(value))
             {
                 let source =
                     if variable.is_empty() { name.into() } else { format!("{name} ({variable})") };
@@ -111,7 +111,8 @@ pub(super) fn parse_number<T: FromStr>(name: &str, text: &str) -> Result<T, Stri
 fn split_url(url: &str) -> Result<BTreeMap<String, String>, String> {
     let rest = (url.strip_prefix("postgres://").or_else(|| url.strip_prefix("postgresql://")))
         .ok_or("it must start with postgres:// or postgresql://")?;
-    let is_in_query = |before: &str| before.split_once('?').is_some_and(|own| own.1.contains('='));
+    let is_in_query =
+        |before: &str| before.split_once('?').is_some_and(|item| item.1.contains('='));
     let (credentials, rest) =
         rest.split_once('@').filter(|(before, _)| !is_in_query(before)).unwrap_or(("", rest));
     let (user, password) = credentials.split_once(':').unwrap_or((credentials, ""));

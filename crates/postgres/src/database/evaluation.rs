@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use muster_plan::{Operation, Type, Value};
-use muster_stream::{EvaluationRequest, FetchError, Lane, Owner};
+use muster_stream::{EvaluationRequest, FetchError, Owner, SchedulingClass};
 use tokio_postgres::types::{IsNull, ToSql, Type as PostgresType, to_sql_checked};
 
 use crate::error::Error;
@@ -33,7 +33,7 @@ impl Evaluator {
     pub async fn evaluate(
         &self,
         request: EvaluationRequest,
-        lane: Lane,
+        scheduling_class: SchedulingClass,
         owner: Option<&Owner>,
     ) -> Result<Vec<Value>, FetchError> {
         let operation = async move |session: &mut DatabaseSession, lease: &Lease| {
@@ -44,7 +44,7 @@ impl Evaluator {
             finish_statement(session, result)
         };
         // Its rows have been fetched, or have changed in a view that a device shows.
-        let request = Request { lane, owner, is_foreground: true };
+        let request = Request { scheduling_class, owner, is_foreground: true };
         flatten_result(self.pool.run_statement(request, operation).await)
     }
 }
@@ -58,8 +58,8 @@ async fn run_request(
     const ROW_ERROR_PREFIXES: [&str; 8] = ["22", "23", "2F", "38", "42601", "54", "P0", "XX000"];
     let is_caught = |error: &Error| {
         matches!(**operation, Operation::Evaluate { catches_errors: true, .. })
-            && error.get_code().is_some_and(|own| {
-                ROW_ERROR_PREFIXES.iter().any(|prefix| own.code().starts_with(prefix))
+            && error.get_code().is_some_and(|code| {
+                ROW_ERROR_PREFIXES.iter().any(|prefix| code.code().starts_with(prefix))
             })
     };
     let (mut results, mut batches) = (Vec::with_capacity(rows.len()), vec![rows.as_slice()]);
@@ -89,7 +89,7 @@ async fn run_statement(
     });
     let arrays: Vec<_> = arrays.collect();
     let statement = match operation {
-        Operation::Rank(own) if !is_user_collation(own) => {
+        Operation::Rank(rank) if !is_user_collation(rank) => {
             session.prepare(&operation.to_sql()).await?
         }
         _ => session.prepare_uncached(&operation.to_sql()).await?,

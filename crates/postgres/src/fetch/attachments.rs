@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_plan::{AttachmentHash, QueryPlan, Value};
-use muster_stream::{FetchError, FetchLimits, FetchRequest, Lane, Owner, SliceRequest};
+use muster_stream::{FetchError, FetchLimits, FetchRequest, Owner, SchedulingClass, SliceRequest};
 
 use super::{Fetcher, finish_statement, flatten_result, run_request};
 use crate::audit::create_search_sql;
@@ -22,7 +22,7 @@ impl Fetcher {
     pub async fn find_attachment(
         &self,
         search: &AttachmentSearch,
-        lane: Lane,
+        scheduling_class: SchedulingClass,
         owner: &Owner,
     ) -> Result<bool, FetchError> {
         let AttachmentSearch { plan, parameters, fields, hash } = search;
@@ -56,7 +56,7 @@ impl Fetcher {
             }
             Ok(result)
         };
-        let request = Request { owner: Some(owner), ..Request::new(lane) };
+        let request = Request { owner: Some(owner), ..Request::new(scheduling_class) };
         flatten_result(self.pool.run_statement(request, operation).await)
     }
 }

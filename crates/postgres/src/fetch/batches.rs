@@ -6,7 +6,7 @@
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use muster_stream::{FetchError, FetchLimits, FetchRequest, FetchResult, Lane};
+use muster_stream::{FetchError, FetchLimits, FetchRequest, FetchResult, SchedulingClass};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -57,7 +57,7 @@ impl FetchBatches {
         };
         sleep_until(start_time).await;
         let members = members.lock().unwrap().take().filter(|members| !members.is_empty())?;
-        let limits = FetchLimits { lane: Lane::Shared, ..request.limits };
+        let limits = FetchLimits { scheduling_class: SchedulingClass::Shared, ..request.limits };
         let mut merged = FetchRequest { limits, ..request.clone() };
         for (member, _) in &members {
             merged.slices.extend_from_slice(&member.slices);
@@ -75,7 +75,10 @@ impl FetchBatches {
 
     fn assign_role(&self, request: &FetchRequest) -> Role {
         if !(request.limits.is_foreground
-            && matches!(request.limits.lane, Lane::Shared | Lane::Single)
+            && matches!(
+                request.limits.scheduling_class,
+                SchedulingClass::Shared | SchedulingClass::Single
+            )
             && request.plan.reexecution.is_none()
             && (1..=SLICE_COUNT_MAX).contains(&request.slices.len()))
         {
@@ -83,7 +86,8 @@ impl FetchBatches {
         }
         let (mut batches, now) = (self.0.lock().unwrap(), Instant::now());
         batches.retain(|batch| now < batch.start_time + INTERVAL);
-        let Some(batch) = batches.iter_mut().find(|own| has_same_statement(&own.request, request))
+        let Some(batch) =
+            batches.iter_mut().find(|batch| has_same_statement(&batch.request, request))
         else {
             let request = FetchRequest { slices: Vec::new(), ..request.clone() };
             batches.push(Batch { request, start_time: now, members: Weak::new() });
@@ -134,7 +138,8 @@ mod tests {
 
     /// Each slice gets one row with its key. A negative key fails the statement.
     async fn run_fetch(request: FetchRequest) -> Result<FetchResult, FetchError> {
-        let slices = Vec::from_iter(request.slices.into_iter().map(|own| vec![own.lookup_values]));
+        let slices =
+            Vec::from_iter(request.slices.into_iter().map(|slice| vec![slice.lookup_values]));
         if slices.iter().any(|rows| matches!(rows[0][0], Value::Int(..0))) {
             return Err(FetchError::Query("the key is negative".into()));
         }

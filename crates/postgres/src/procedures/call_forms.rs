@@ -9,7 +9,10 @@ use super::description::{describe_statement, describe_trial};
 /// position too, so they cover whatever a description has.
 pub(super) fn create_call_forms_sql(plan: &MutationPlan) -> String {
     let mut moved = plan.clone();
-    moved.statements.iter_mut().for_each(|own| own.renumber_parameters(&|index| index + 1));
+    moved
+        .statements
+        .iter_mut()
+        .for_each(|statement| statement.renumber_parameters(&|index| index + 1));
     moved.parameters.splice(..0, plan.parameters.first().cloned());
     moved.statements.insert(0, moved.statements[0].clone());
     let forms = (0..plan.statements.len()).map(|index| {
@@ -38,24 +41,24 @@ fn add_different_paths(
     let members: Vec<_> = match value {
         _ if value == other => return,
         Json::Object(members) => {
-            members.iter().map(|(key, own)| (key.clone(), own, &other[key])).collect()
+            members.iter().map(|(key, item)| (key.clone(), item, &other[key])).collect()
         }
         Json::Array(elements) => (elements.iter().enumerate())
-            .map(|(index, own)| (index.to_string(), own, &other[index]))
+            .map(|(index, item)| (index.to_string(), item, &other[index]))
             .collect(),
         _ => {
             let is_comparison_id = path.last().is_some_and(|key| key.ends_with("_comparison\""));
             debug_assert!(
                 is_comparison_id
-                    || value.as_u64().map(|own| own + 1) == other.as_u64() && value.is_u64(),
+                    || value.as_u64().map(|number| number + 1) == other.as_u64() && value.is_u64(),
                 "muster.move_statement cannot turn {value} at {path:?} into {other}"
             );
             return paths.push(format!("{{{}}}", path.join(",")));
         }
     };
-    for (key, own, other) in members {
+    for (key, item, other) in members {
         path.push(format!("\"{}\"", key.replace('\\', "\\\\").replace('"', "\\\"")));
-        add_different_paths(own, other, path, paths);
+        add_different_paths(item, other, path, paths);
         path.pop();
     }
 }

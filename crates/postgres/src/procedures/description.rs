@@ -17,7 +17,7 @@ use super::returned_keys::list_returned_columns;
 use crate::sql::join;
 
 pub(super) fn describe_role(role: &PolicyRole) -> Json {
-    json!({"name": role.name, "tables": Vec::from_iter(role.tables.iter().map(|own| own.to_sql()))})
+    json!({"name": role.name, "tables": Vec::from_iter(role.tables.iter().map(|table| table.to_sql()))})
 }
 
 /// The SELECT of an insert with DO NOTHING, whose rows count in place of the inserted ones.
@@ -25,7 +25,11 @@ pub(super) fn find_counted_source(
     statement: &Statement,
     outline: &StatementOutline,
 ) -> Option<Range<usize>> {
-    statement.conflict.as_ref().filter(|own| !own.is_update).and(outline.source_range.clone())
+    statement
+        .conflict
+        .as_ref()
+        .filter(|conflict| !conflict.is_update)
+        .and(outline.source_range.clone())
 }
 
 /// What takes the place of the counted SELECT in its insert, so that it runs only once.
@@ -40,7 +44,7 @@ pub(super) fn create_key_count_sql(
     statement: &Statement,
     format_parameter: impl Fn(usize) -> String,
 ) -> Option<String> {
-    if let Some(source) = statement.element_source.as_ref().filter(|own| own.is_counted) {
+    if let Some(source) = statement.element_source.as_ref().filter(|source| source.is_counted) {
         let lengths = join(&source.parameters, |&index| {
             let function = match plan.parameters[index].value_type {
                 Type::Json => "json_array_length",
@@ -65,7 +69,7 @@ pub(super) fn create_key_count_sql(
 pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let (statement, parameters) = (&plan.statements[index], &plan.parameters);
     let (outline, table) = (statement.create_outline(parameters), statement.get_table());
-    let columns = || table.into_iter().flat_map(|own| &own.columns);
+    let columns = || table.into_iter().flat_map(|item| &item.columns);
     let key = statement.rows.first().filter(|_| statement.has_key()).map(|target| {
         Json::from_iter(target.table.key.iter().zip(&target.key).map(|(&column, expr)| {
             let number = if let Expr::Parameter(index) = expr { Some(index + 1) } else { None };
@@ -76,8 +80,8 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let mut description = json!({
         "sql": statement.sql,
         "trial": needs_trial(plan).then(|| describe_trial(plan, index)),
-        "table": table.map(|own| own.name.to_sql()),
-        "alias": outline.relations.first().map(|own| &own.alias),
+        "table": table.map(|item| item.name.to_sql()),
+        "alias": outline.relations.first().map(|relation| &relation.alias),
         "role": plan.policy_role.as_ref().map(describe_role),
         "key": key,
         "has_unknown_targets": !statement.iter_branches().all(Statement::has_key),
@@ -89,8 +93,8 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "unlisted_count": outline.omitted_list.map(|(_, count)| count),
         "written": Vec::from_iter(written.chain(&statement.generated_columns)),
         "updated": outline.updated_columns,
-        "columns": Vec::from_iter(columns().map(|own| &own.name)),
-        "required": Vec::from_iter(columns().filter(|own| !own.is_nullable).map(|own| &own.name)),
+        "columns": Vec::from_iter(columns().map(|column| &column.name)),
+        "required": Vec::from_iter(columns().filter(|column| !column.is_nullable).map(|item| &item.name)),
     });
     description["inserted"] = describe_inserted_values(statement, &outline);
     if let Some(code) = &statement.rejection_code {
@@ -102,19 +106,20 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         _ => None,
     });
     description["inserted_arguments"] = arguments.collect();
-    let equalities = outline.relations.iter().take(1).flat_map(|own| &own.approximate_equalities);
+    let equalities =
+        outline.relations.iter().take(1).flat_map(|relation| &relation.approximate_equalities);
     description["equalities"] = equalities
         .filter(|(name, _)| {
             !outline.updated_columns.contains(name)
                 && !statement.generated_columns.contains(name)
-                && columns().any(|own| own.name == *name)
+                && columns().any(|candidate| candidate.name == *name)
         })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
-    let equalities = outline.relations.iter().take(1).flat_map(|own| &own.equalities);
+    let equalities = outline.relations.iter().take(1).flat_map(|relation| &relation.equalities);
     description["exact_equalities"] = equalities
         .filter(|(name, _)| {
-            statement.action != Action::Insert && columns().any(|own| own.name == *name)
+            statement.action != Action::Insert && columns().any(|candidate| candidate.name == *name)
         })
         .map(|(name, index)| (&**name, index + 1))
         .collect();
@@ -127,11 +132,14 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["inserted_constants"] =
         constants.filter(|_| statement.action == Action::Insert).collect();
     description["returned_key"] = json!(list_returned_columns(plan, statement));
-    let is_argument = |own: &ParameterUse| !parameters[own.parameter].is_claim;
+    let is_argument = |parameter_use: &ParameterUse| !parameters[parameter_use.parameter].is_claim;
     description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
     description["relation_count"] = outline.relations.len().into();
     let paired = outline.relations.iter().flat_map(|relation| {
-        relation.paired_columns.iter().map(|own| json!({"table": relation.table_sql, "name": own}))
+        relation
+            .paired_columns
+            .iter()
+            .map(|column| json!({"table": relation.table_sql, "name": column}))
     });
     description["paired_columns"] = paired.collect();
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
@@ -152,8 +160,11 @@ pub(super) fn describe_trial(plan: &MutationPlan, index: usize) -> Json {
 
 /// The indexes of the parameters in `range` of a statement.
 fn list_parameters(outline: &StatementOutline, range: &Range<usize>) -> Vec<usize> {
-    let uses = outline.parameter_uses.iter().filter(|own| range.contains(&own.range.start));
-    uses.map(|own| own.parameter).collect()
+    let uses = outline
+        .parameter_uses
+        .iter()
+        .filter(|parameter_use| range.contains(&parameter_use.range.start));
+    uses.map(|item| item.parameter).collect()
 }
 
 /// The numbers of the parameters that the statement may write, and that could be versions which only a trigger compares.
@@ -161,18 +172,24 @@ fn list_parameters(outline: &StatementOutline, range: &Range<usize>) -> Vec<usiz
 fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BTreeSet<usize> {
     let is_written = |usage: &&ParameterUse| {
         let has_parameter = |range| list_parameters(outline, range).contains(&usage.parameter);
-        let mut comparisons = outline.comparisons.iter().filter(|own| has_parameter(&own.range));
-        match outline.assigned_values.iter().find(|own| own.range.contains(&usage.range.start)) {
+        let mut comparisons =
+            outline.comparisons.iter().filter(|comparison| has_parameter(&comparison.range));
+        match outline.assigned_values.iter().find(|value| value.range.contains(&usage.range.start))
+        {
             Some(value) => {
                 !outline.incremented_columns.contains(&value.column)
-                    && comparisons.all(|own| own.result_if_different != Some(false))
+                    && comparisons.all(|comparison| comparison.result_if_different != Some(false))
             }
             // It may be in a subquery or a VALUES list from which the statement assigns.
             None => comparisons.next().is_none(),
         }
     };
-    let indexes = outline.parameter_uses.iter().filter(is_written).map(|own| own.parameter);
-    indexes.filter(|own| plan.may_be_version(*own)).map(|own| own + 1).collect()
+    let indexes = outline
+        .parameter_uses
+        .iter()
+        .filter(is_written)
+        .map(|parameter_use| parameter_use.parameter);
+    indexes.filter(|index| plan.may_be_version(*index)).map(|index| index + 1).collect()
 }
 
 /// For each assigned column, the numbers of the parameters in its values.
@@ -180,7 +197,7 @@ fn describe_assigned_parameters(outline: &StatementOutline) -> Json {
     let mut numbers = BTreeMap::<&str, BTreeSet<usize>>::new();
     for value in &outline.assigned_values {
         let indexes = list_parameters(outline, &value.range);
-        numbers.entry(&value.column).or_default().extend(indexes.iter().map(|own| own + 1));
+        numbers.entry(&value.column).or_default().extend(indexes.iter().map(|index| index + 1));
     }
     json!(numbers)
 }
@@ -193,7 +210,7 @@ fn describe_inserted_values(statement: &Statement, outline: &StatementOutline) -
     let names =
         names.chain(&outline.assigned_columns).filter(|_| statement.action == Action::Insert);
     Json::from_iter(names.map(|name| {
-        let parameter = outline.inserted_parameters.iter().find(|(own, _)| own == name);
+        let parameter = outline.inserted_parameters.iter().find(|(candidate, _)| candidate == name);
         (&**name, parameter.map(|(_, index)| index + 1))
     }))
 }
@@ -202,11 +219,15 @@ fn describe_inserted_values(statement: &Statement, outline: &StatementOutline) -
 /// column list of an insert without one, and then the type of each of `parameter_uses`.
 fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &StatementOutline) -> Json {
     let (sql, parameters) = (&statement.sql, &plan.parameters);
-    let parameter_uses =
-        Vec::from_iter(outline.parameter_uses.iter().map(|own| describe_use(plan, outline, own)));
+    let parameter_uses = Vec::from_iter(
+        outline
+            .parameter_uses
+            .iter()
+            .map(|parameter_use| describe_use(plan, outline, parameter_use)),
+    );
     let arguments = outline.parameter_uses.iter().zip(&parameter_uses).zip(2..).map(
-        |((usage, own), number)| {
-            let dimensions = own["dimensions"].as_str().unwrap_or_default();
+        |((usage, item), number)| {
+            let dimensions = item["dimensions"].as_str().unwrap_or_default();
             (usage.range.clone(), format!("(NULL::%{number}$s{dimensions})"))
         },
     );
@@ -223,14 +244,15 @@ fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &Statemen
         probe += &(sql[text_start..range.start].replace('%', "%%") + &placeholder);
         text_start = range.end;
     }
-    let labels = parameters.iter().filter_map(|own| match own.value_type.get_scalar_type() {
-        Type::Enum(own) => Some(own.labels.clone()),
-        _ => None,
-    });
+    let labels =
+        parameters.iter().filter_map(|parameter| match parameter.value_type.get_scalar_type() {
+            Type::Enum(item) => Some(item.labels.clone()),
+            _ => None,
+        });
     json!({
         "probe": probe + &sql[text_start..].replace('%', "%%"),
         "parameter_uses": parameter_uses,
-        "target": outline.relations.first().map(|own| &own.table_sql),
+        "target": outline.relations.first().map(|relation| &relation.table_sql),
         "words": names.words,
         "calls": names.calls,
         "labels": Vec::from_iter(labels.flatten()),
@@ -251,7 +273,7 @@ fn describe_use(plan: &MutationPlan, outline: &StatementOutline, usage: &Paramet
         "type": value_type.get_scalar_type().to_sql(),
         "dimensions": if matches!(value_type, Type::Array(_)) { "[]" } else { "" },
         "column": usage.column.as_ref().map(|(name, _)| name),
-        "tables": Vec::from_iter(relations.map(|&own| &outline.relations[own].table_sql)),
+        "tables": Vec::from_iter(relations.map(|&relation| &outline.relations[relation].table_sql)),
     })
 }
 
@@ -259,9 +281,11 @@ fn describe_use(plan: &MutationPlan, outline: &StatementOutline, usage: &Paramet
 /// the key of a target, but not the other rows that a guard reads, or which alternative holds.
 fn needs_trial(plan: &MutationPlan) -> bool {
     plan.statements.iter().any(|statement| {
-        let is_target = |own: &Operand| statement.has_key() && own.relations == [0];
+        let is_target = |operand: &Operand| statement.has_key() && operand.relations == [0];
         let comparisons = statement.create_outline(&plan.parameters).comparisons;
-        !comparisons.iter().all(|own| own.is_decisive() && own.operands.iter().all(is_target))
+        !comparisons
+            .iter()
+            .all(|comparison| comparison.is_decisive() && comparison.operands.iter().all(is_target))
     })
 }
 
@@ -297,7 +321,10 @@ impl<'a> Template<'a> {
         let mut template =
             Self { sql, outline, comparisons, statement_index, has_role, uses, parameters };
         let key_count_sql = create_key_count_sql(plan, statement, |index| {
-            let position = outline.parameter_uses.iter().position(|own| own.parameter == index);
+            let position = outline
+                .parameter_uses
+                .iter()
+                .position(|parameter_use| parameter_use.parameter == index);
             format!("${}", position.expect("the statement has its list") + 1)
         });
         let mut description = match find_counted_source(statement, outline) {
@@ -319,7 +346,7 @@ impl<'a> Template<'a> {
                 description
             }
         };
-        description["key_count"] = key_count_sql.map(|own| template.describe_text(&own)).into();
+        description["key_count"] = key_count_sql.map(|sql| template.describe_text(&sql)).into();
         description
     }
 
@@ -339,9 +366,10 @@ impl<'a> Template<'a> {
 
     /// Only the first `comparison_count` comparisons become replaceable.
     fn format_range(&mut self, range: Range<usize>, comparison_count: usize) -> String {
-        let contains = |own: &Range<usize>| range.start <= own.start && own.end <= range.end;
+        let contains = |item: &Range<usize>| range.start <= item.start && item.end <= range.end;
         let comparisons = &self.comparisons[..comparison_count];
-        if let Some(index) = comparisons.iter().rposition(|own| contains(&own.range)) {
+        if let Some(index) = comparisons.iter().rposition(|comparison| contains(&comparison.range))
+        {
             let Range { start, end } = comparisons[index].range;
             return self.format_range(range.start..start, index)
                 + &self.format_comparison(index)
@@ -349,13 +377,15 @@ impl<'a> Template<'a> {
         }
         let mut sql = self.sql[..range.end].to_owned();
         let uses = self.outline.parameter_uses.iter().zip(1..);
-        let uses = uses.filter(|(own, _)| contains(&own.range));
+        let uses = uses.filter(|(item, _)| contains(&item.range));
         let mut replacements =
-            Vec::from_iter(uses.map(|(own, number)| (own.range.clone(), format!("${number}"))));
+            Vec::from_iter(uses.map(|(item, number)| (item.range.clone(), format!("${number}"))));
         for (index, relation) in self.outline.relations.iter().enumerate() {
-            let names = BTreeSet::from_iter(self.iter_operands(index).map(|own| &own.name));
-            let Some(name_range) =
-                relation.name_range.clone().filter(|own| contains(own) && !names.is_empty())
+            let names = BTreeSet::from_iter(self.iter_operands(index).map(|operand| &operand.name));
+            let Some(name_range) = relation
+                .name_range
+                .clone()
+                .filter(|name_range| contains(name_range) && !names.is_empty())
             else {
                 continue;
             };
@@ -370,9 +400,9 @@ impl<'a> Template<'a> {
             };
             replacements.push((name_range, placeholder + &alias));
         }
-        replacements.sort_by_key(|(own, _)| own.start);
-        for (own, text) in replacements.into_iter().rev() {
-            sql.replace_range(own, &text);
+        replacements.sort_by_key(|(item, _)| item.start);
+        for (item, text) in replacements.into_iter().rev() {
+            sql.replace_range(item, &text);
         }
         if let Some((position, _)) = self.outline.omitted_list.filter(|_| range.start == 0) {
             sql.insert_str(position, &(self.add_use(json!({"is_column_list": true})) + " "));
@@ -390,15 +420,15 @@ impl<'a> Template<'a> {
             for &relation in relations.iter().chain(outer_relations) {
                 let inner = relations.iter().filter(|_| outer_relations.contains(&relation));
                 let guarded = &self.outline.relations[relation];
-                let equated = guarded.approximate_equalities.iter().map(|(own, _)| own);
+                let equated = guarded.approximate_equalities.iter().map(|(item, _)| item);
                 let equated =
-                    Vec::from_iter(equated.chain(guarded.joins.iter().map(|(own, ..)| own)));
+                    Vec::from_iter(equated.chain(guarded.joins.iter().map(|(item, ..)| item)));
                 let test = self.add_relation_use(relation, json!({
                     "is_any_row": *rows != OperandRows::Current || guarded.is_hidden,
                     "equated_columns": (*rows == OperandRows::AnyUnlessUnique).then_some(equated),
                     "written_column": name,
-                    "inner_tables": Vec::from_iter(inner.map(|&own| &self.outline.relations[own].table_sql)),
-                    "optional_number": comparison.optional_parameter.map(|own| own + 1),
+                    "inner_tables": Vec::from_iter(inner.map(|&item| &self.outline.relations[item].table_sql)),
+                    "optional_number": comparison.optional_parameter.map(|item| item + 1),
                     "open_comparison": comparison.result_if_different.is_none().then_some(&id),
                 }));
                 tests.push(subquery_ranges.iter().fold(test, |test, range| {
@@ -423,9 +453,9 @@ impl<'a> Template<'a> {
 
     /// The operands that may be columns of the relation at `index`.
     fn iter_operands(&self, index: usize) -> impl Iterator<Item = &'a Operand> + use<'a> {
-        let operands = self.comparisons.iter().flat_map(|own| &own.operands);
-        operands.filter(move |own| {
-            own.relations.contains(&index) || own.outer_relations.contains(&index)
+        let operands = self.comparisons.iter().flat_map(|comparison| &comparison.operands);
+        operands.filter(move |operand| {
+            operand.relations.contains(&index) || operand.outer_relations.contains(&index)
         })
     }
 
@@ -433,7 +463,7 @@ impl<'a> Template<'a> {
     fn add_relation_use(&mut self, index: usize, mut usage: Json) -> String {
         let relation = &self.outline.relations[index];
         let reads_other_rows = relation.is_hidden
-            || self.iter_operands(index).any(|own| own.rows != OperandRows::Current);
+            || self.iter_operands(index).any(|operand| operand.rows != OperandRows::Current);
         usage["table"] = json!(relation.table_sql);
         usage["alias"] = json!(relation.alias);
         usage["is_traceable"] = relation.name_range.is_some().into();

@@ -81,8 +81,8 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         description
     });
     let statements = quote_literal(&serde_json::Value::from_iter(statements).to_string());
-    let key_counts = Vec::from_iter(plan.statements.iter().map(|own| {
-        create_key_count_sql(plan, own, |index| {
+    let key_counts = Vec::from_iter(plan.statements.iter().map(|statement| {
+        create_key_count_sql(plan, statement, |index| {
             format!(
                 "(${} :: {})",
                 index + 1,
@@ -158,7 +158,8 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
 /// Makes each enum parameter text, which the statements cast. A session keeps the type of a variable,
 /// also after that type is replaced.
 fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
-    let is_enum = |own: &Parameter| matches!(own.value_type.get_scalar_type(), Type::Enum(_));
+    let is_enum =
+        |parameter: &Parameter| matches!(parameter.value_type.get_scalar_type(), Type::Enum(_));
     let mut moved = plan.clone();
     for statement in &mut moved.statements {
         for usage in statement.create_outline(&plan.parameters).parameter_uses.into_iter().rev() {
@@ -170,7 +171,7 @@ fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
             }
         }
     }
-    for parameter in moved.parameters.iter_mut().filter(|own| is_enum(own)) {
+    for parameter in moved.parameters.iter_mut().filter(|parameter| is_enum(parameter)) {
         parameter.value_type = Type::Text(None);
     }
     moved

@@ -78,7 +78,7 @@ fn create_guarded_plan_sql(
     mut plan: MutationPlan,
     next_catalog: Option<&Catalog>,
 ) -> String {
-    let next = next_catalog.and_then(|own| find_successor(own, deployed));
+    let next = next_catalog.and_then(|next_catalog| find_successor(next_catalog, deployed));
     let mut undecided_numbers = Vec::new();
     for ((statement, earlier), number) in
         plan.statements.iter_mut().zip(&deployed.statements).zip(1..)
@@ -87,7 +87,7 @@ fn create_guarded_plan_sql(
             continue;
         }
         // "-- rows: any" also counts for the earlier versions of its mutation, which nobody can annotate.
-        if next.is_some_and(|own| allows_any_row_count(own, statement)) {
+        if next.is_some_and(|next| allows_any_row_count(next, statement)) {
             statement.row_count = earlier.row_count;
         } else if next_catalog.is_none() {
             undecided_numbers.push(number);
@@ -98,10 +98,11 @@ fn create_guarded_plan_sql(
 
 /// The mutation of `catalog` that has the name of `earlier`, or else its SQL.
 fn find_successor<'a>(catalog: &'a Catalog, earlier: &MutationPlan) -> Option<&'a MutationPlan> {
-    let earlier_texts = || earlier.statements.iter().map(|own| &own.sql);
+    let earlier_texts = || earlier.statements.iter().map(|statement| &statement.sql);
     let mut plans = catalog.mutations.iter();
-    let renamed = plans.find(|plan| plan.statements.iter().map(|own| &own.sql).eq(earlier_texts()));
-    catalog.find_mutation(&earlier.name).or(renamed).map(|own| &**own)
+    let renamed = plans
+        .find(|plan| plan.statements.iter().map(|statement| &statement.sql).eq(earlier_texts()));
+    catalog.find_mutation(&earlier.name).or(renamed).map(|mutation| &**mutation)
 }
 
 /// The mutations of every deployed catalog.
@@ -116,18 +117,20 @@ async fn load_plans(client: &Client) -> Result<BTreeMap<DefinitionId, MutationPl
 /// Whether the counterparts of `earlier` in `plan` have "-- rows: any". They are the statements with
 /// its text, or else those with its action and table.
 fn allows_any_row_count(plan: &MutationPlan, earlier: &Statement) -> bool {
-    let get_target =
-        |own: &Statement| (own.action, own.get_table().map(|table| table.name.clone()));
+    let get_target = |statement: &Statement| {
+        (statement.action, statement.get_table().map(|table| table.name.clone()))
+    };
     let mut counterparts =
-        Vec::from_iter(plan.statements.iter().filter(|own| own.sql == earlier.sql));
+        Vec::from_iter(plan.statements.iter().filter(|statement| statement.sql == earlier.sql));
     if counterparts.is_empty() {
-        counterparts
-            .extend(plan.statements.iter().filter(|own| get_target(own) == get_target(earlier)));
+        counterparts.extend(
+            plan.statements.iter().filter(|statement| get_target(statement) == get_target(earlier)),
+        );
     }
     !counterparts.is_empty()
-        && counterparts
-            .iter()
-            .all(|own| own.is_row_count_declared && own.row_count == Some(RowCount::Any))
+        && counterparts.iter().all(|counterpart| {
+            counterpart.is_row_count_declared && counterpart.row_count == Some(RowCount::Any)
+        })
 }
 
 /// The ids of the definitions that a release after 5416902 has compiled.

@@ -87,7 +87,7 @@ impl WriteArrays {
         let call_ids = call.filter(|(plan, _)| plan.is_transaction()).map(|(plan, _)| {
             json!(format!(
                 "{{{}}}",
-                join(&plan.calls, |own| i64::from_be_bytes(own.id.0).to_string())
+                join(&plan.calls, |item| i64::from_be_bytes(item.id.0).to_string())
             ))
         });
         for (name, value) in [("call_ids", call_ids), ("rejection", rejection)] {

@@ -118,9 +118,9 @@ impl Conditions {
             None => {}
         }
         match self.known_state {
-            Some(state @ (KnownState::Position(own) | KnownState::BeforeOlderWrite(own))) => {
-                checks["known_epoch"] = own.epoch.cast_signed().into();
-                checks["known_lsn"] = own.lsn.into();
+            Some(state @ (KnownState::Position(write) | KnownState::BeforeOlderWrite(write))) => {
+                checks["known_epoch"] = write.epoch.cast_signed().into();
+                checks["known_lsn"] = write.lsn.into();
                 checks["known_commits"] = self.known_commits.iter().map(encode_commit).collect();
                 if matches!(state, KnownState::BeforeOlderWrite(_)) {
                     checks["is_current"] = true.into();

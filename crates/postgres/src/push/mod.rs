@@ -202,7 +202,7 @@ async fn run_transaction(shared: &Shared, transaction: &Transaction) -> Transact
             false => Ok(TransactionResult::Ended(PushOutcome::OtherEpoch(session.epoch))),
         }
     };
-    match shared.pool.run(transaction.get_lane(), run).await {
+    match shared.pool.run(transaction.get_scheduling_class(), run).await {
         Ok(result) => result,
         Err(Error::Preempted) => TransactionResult::Preempted,
         Err(Error::Push(failure)) => TransactionResult::Failed(failure),
@@ -247,10 +247,13 @@ async fn run_worker(shared: Arc<Shared>) {
             queue.set_transaction_count_max(connection_count);
             queue.set_has_long_room(has_long_room);
             let transaction = queue.take_transaction(is_throttled);
-            let admission = (transaction.as_ref().filter(|own| own.is_long())).map(|own| {
-                let queue_time = shared.start_time.elapsed().saturating_sub(own.get_arrival_time());
-                limit.add_transaction(own.get_range().len(), queue_time, now)
-            });
+            let admission = (transaction.as_ref().filter(|transaction| transaction.is_long())).map(
+                |transaction| {
+                    let queue_time =
+                        shared.start_time.elapsed().saturating_sub(transaction.get_arrival_time());
+                    limit.add_transaction(transaction.get_range().len(), queue_time, now)
+                },
+            );
             (transaction, admission, has_long_room)
         };
         let Some(transaction) = transaction else {

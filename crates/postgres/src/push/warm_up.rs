@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use muster_plan::Catalog;
-use muster_stream::Lane;
+use muster_stream::SchedulingClass;
 use tokio::sync::watch;
 
 use super::{STATEMENT_TIMEOUT, Shared};
@@ -65,5 +65,5 @@ async fn warm_session(shared: &Shared, mutation_ids: &[i64]) -> Result<(), Error
         session.get_client().execute(&statement, &[&mutation_ids]).await?;
         Ok(())
     };
-    shared.pool.run(Lane::Single, warm).await
+    shared.pool.run(SchedulingClass::Single, warm).await
 }

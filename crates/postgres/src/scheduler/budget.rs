@@ -1,6 +1,6 @@
 //! A node's part of its shard's database connections.
 
-use muster_stream::Lane;
+use muster_stream::SchedulingClass;
 
 use crate::Options;
 
@@ -37,7 +37,7 @@ impl Limits {
     pub fn restrict(self, size: usize) -> Self {
         let limits = Self { size: self.size.min(size), ..self };
         Self {
-            slow_count: self.slow_count.min(Lane::get_slow_fetch_count_max(limits.size)),
+            slow_count: self.slow_count.min(SchedulingClass::get_slow_fetch_count_max(limits.size)),
             scan_count: self.scan_count.min(limits.get_long_count() - 1).max(1),
             ..limits
         }
@@ -52,7 +52,7 @@ pub(super) fn divide_budget(options: &Options, shard: ShardSize) -> [Limits; 3] 
     let reads = Limits {
         size: options.fetch_connection_count + options.scan_connection_count + OTHER_READ_COUNT,
         // An engine has one more slow fetch in flight, which makes the others take turns.
-        slow_count: Lane::get_slow_fetch_count_max(options.fetch_connection_count)
+        slow_count: SchedulingClass::get_slow_fetch_count_max(options.fetch_connection_count)
             .min(muster_stream::SLOW_READ_COUNT_MAX),
         scan_count: options.scan_connection_count,
     };
@@ -60,7 +60,7 @@ pub(super) fn divide_budget(options: &Options, shard: ShardSize) -> [Limits; 3] 
         reads.restrict(share.saturating_sub(write_count).max(SIZE_MIN)),
         Limits {
             size: write_count,
-            slow_count: Lane::get_slow_count_max(write_count),
+            slow_count: SchedulingClass::get_slow_count_max(write_count),
             scan_count: 0,
         },
         Limits { size: 1, slow_count: 1, scan_count: 0 },

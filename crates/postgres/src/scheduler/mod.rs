@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
-use muster_stream::{Lane, Owner};
+use muster_stream::{Owner, SchedulingClass};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_postgres::error::SqlState;
@@ -125,7 +125,7 @@ impl Scheduler {
 
     /// Reserves one read connection for a scan, which opens it itself.
     pub async fn acquire_scan_lease(self: &Arc<Self>) -> Lease {
-        self.acquire_lease(Class::Read, Share::Scan, Request::new(Lane::Slow)).await
+        self.acquire_lease(Class::Read, Share::Scan, Request::new(SchedulingClass::Slow)).await
     }
 
     /// A further lease for a scan that has one, if that leaves one for another scan.
@@ -145,7 +145,7 @@ impl Scheduler {
         self: &Arc<Self>,
         class: Class,
         share: Share,
-        Request { lane, owner, is_foreground }: Request<'_>,
+        Request { scheduling_class, owner, is_foreground }: Request<'_>,
     ) -> Lease {
         let (owner, now) = (owner.map(Owner::clone), Instant::now());
         let (id, admission) =
@@ -154,7 +154,7 @@ impl Scheduler {
             scheduler: self.clone(),
             class,
             id,
-            lane,
+            scheduling_class,
             time_slice_us: 0.into(),
             is_slow: (share == Share::Slow).into(),
             is_preempted: false.into(),
@@ -212,7 +212,7 @@ pub struct Lease {
     scheduler: Arc<Scheduler>,
     class: Class,
     id: StatementId,
-    lane: Lane,
+    scheduling_class: SchedulingClass,
     time_slice_us: AtomicU64,
     is_slow: AtomicBool,
     is_preempted: AtomicBool,
@@ -229,7 +229,7 @@ impl Lease {
     /// Moves to the slow share if it can, and returns whether the statement may continue.
     pub(crate) fn try_extend(&self) -> bool {
         let is_slow = self.is_slow.load(Ordering::Relaxed)
-            || self.lane != Lane::Shared
+            || self.scheduling_class != SchedulingClass::Shared
                 && self.lock_class().queue.try_extend(self.id, Instant::now());
         self.is_slow.store(is_slow, Ordering::Relaxed);
         is_slow
@@ -243,8 +243,10 @@ impl Lease {
     fn take_idle_session(&self, primary: &Primary, settings: &Arc<str>) -> Option<IdleSession> {
         let mut state = self.lock_class();
         let sessions = &mut state.idle_sessions;
-        sessions.retain(|own| own.primary == *primary && !own.session.get_client().is_closed());
-        let index = sessions.iter().rposition(|own| Arc::ptr_eq(&own.settings, settings));
+        sessions.retain(|session| {
+            session.primary == *primary && !session.session.get_client().is_closed()
+        });
+        let index = sessions.iter().rposition(|session| Arc::ptr_eq(&session.settings, settings));
         let session = (!sessions.is_empty()).then(|| sessions.remove(index.unwrap_or(0)))?;
         self.set_has_session(&mut state, true);
         Some(session)
@@ -299,7 +301,7 @@ mod tests {
         let scheduler = Scheduler::new(connector, primary.subscribe(), &Options::new(&url));
         let run = async |class| {
             let pool = scheduler.create_pool(class, OUTAGE_TIMEOUT, "");
-            pool.run(Lane::Single, async |_, _| Ok(())).await.unwrap_err()
+            pool.run(SchedulingClass::Single, async |_, _| Ok(())).await.unwrap_err()
         };
         let start_time = Instant::now();
         let first = select(Box::pin(run(Class::Read)), Box::pin(run(Class::Write))).await;

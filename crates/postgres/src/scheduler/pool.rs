@@ -2,7 +2,7 @@
 //!
 //! Each statement has a time slice. One that outlasts it, or that is blocked, as by a lock, continues only
 //! if it serves one party and the slow share has room. Otherwise it is cancelled, and its caller runs
-//! it again: first in parts, and then in [`Lane::Slow`] (journal/isolation.md).
+//! it again: first in parts, and then in [`SchedulingClass::Slow`] (journal/isolation.md).
 
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use muster_stream::{Lane, Owner};
+use muster_stream::{Owner, SchedulingClass};
 use tokio::time::{Instant, sleep};
 
 use super::monitor::Activity;
@@ -33,16 +33,16 @@ const OPEN_INTERVAL: Duration = Duration::from_millis(250);
 /// How a statement competes for a connection.
 #[derive(Clone, Copy)]
 pub(crate) struct Request<'a> {
-    pub lane: Lane,
-    /// The subject that is charged. Its reads can be preempted in any lane, to take turns with others.
+    pub scheduling_class: SchedulingClass,
+    /// The subject that is charged. Its reads can be preempted in any scheduling class, to take turns with others.
     pub owner: Option<&'a Owner>,
     /// Whether a connected device's results are stale until the statement ends.
     pub is_foreground: bool,
 }
 
 impl Request<'_> {
-    pub fn new(lane: Lane) -> Self {
-        Self { lane, owner: None, is_foreground: false }
+    pub fn new(scheduling_class: SchedulingClass) -> Self {
+        Self { scheduling_class, owner: None, is_foreground: false }
     }
 }
 
@@ -78,13 +78,13 @@ impl Pool {
         self.scheduler.lock_class(self.class).queue.get_limits().size
     }
 
-    /// [`Self::run_statement`] without an owner, so a statement in [`Lane::Slow`] runs to its end.
+    /// [`Self::run_statement`] without an owner, so a statement in [`SchedulingClass::Slow`] runs to its end.
     pub async fn run<T>(
         &self,
-        lane: Lane,
+        scheduling_class: SchedulingClass,
         operation: impl AsyncFnOnce(&mut DatabaseSession, &Lease) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        self.run_statement(Request::new(lane), operation).await
+        self.run_statement(Request::new(scheduling_class), operation).await
     }
 
     /// Waits for a session and runs `operation` on it, which can fail with [`Error::Preempted`]. A change
@@ -94,12 +94,12 @@ impl Pool {
         request: Request<'_>,
         operation: impl AsyncFnOnce(&mut DatabaseSession, &Lease) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let share = match request.lane {
-            Lane::Shared | Lane::Single => Share::Quick,
-            Lane::Retry => Share::Limited,
-            Lane::Slow => Share::Slow,
+        let share = match request.scheduling_class {
+            SchedulingClass::Shared | SchedulingClass::Single => Share::Quick,
+            SchedulingClass::Retry => Share::Limited,
+            SchedulingClass::Slow => Share::Slow,
         };
-        let takes_turns = self.class == Class::Read && request.owner.is_some();
+        let is_time_sliced = self.class == Class::Read && request.owner.is_some();
         let supervise = async move |session: &mut DatabaseSession, lease: &Lease| {
             let (process_id, mut is_reusable) = (session.process_id, true);
             let mut work = Box::pin(operation(session, lease));
@@ -107,14 +107,14 @@ impl Pool {
                 tokio::select! {
                     biased;
                     result = &mut work => break result,
-                    () = self.wait_until_preempted(process_id, lease, takes_turns) => {}
+                    () = self.wait_until_preempted(process_id, lease, is_time_sliced) => {}
                 }
                 // The session is not reused before the signal is sent, so that hits no other statement.
                 let is_cancelled = self.scheduler.monitor.cancel_statement(process_id).await;
                 is_reusable &= is_cancelled.is_some();
                 lease.is_preempted.fetch_or(is_cancelled == Some(true), Ordering::Relaxed);
                 // A signal can fall between two statements of an evaluation's pipeline.
-                if !takes_turns {
+                if !is_time_sliced {
                     break work.as_mut().await;
                 }
             };
@@ -133,7 +133,7 @@ impl Pool {
         is_foreground: bool,
         operation: impl AsyncFnOnce(&mut DatabaseSession) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let request = Request { is_foreground, ..Request::new(Lane::Retry) };
+        let request = Request { is_foreground, ..Request::new(SchedulingClass::Retry) };
         let operation =
             async move |session: &mut DatabaseSession, _: &Lease| operation(session).await;
         self.run_in_share(Share::Limited, request, operation).await
@@ -201,15 +201,15 @@ impl Pool {
     }
 
     /// Returns when the statement must give up its connection.
-    async fn wait_until_preempted(&self, process_id: i32, lease: &Lease, takes_turns: bool) {
+    async fn wait_until_preempted(&self, process_id: i32, lease: &Lease, is_time_sliced: bool) {
         self.wait_until_slow(process_id, lease).await;
         if !lease.try_extend() {
             return;
         }
-        if !takes_turns {
+        if !is_time_sliced {
             return std::future::pending().await;
         }
-        while !lease.lock_class().queue.is_turn_over(lease.id, std::time::Instant::now()) {
+        while !lease.lock_class().queue.is_time_slice_over(lease.id, std::time::Instant::now()) {
             sleep(SAMPLE_INTERVAL).await;
         }
     }
@@ -217,8 +217,11 @@ impl Pool {
     /// Returns when the backend has used up its time slice, or is blocked in two samples in a row.
     async fn wait_until_slow(&self, process_id: i32, lease: &Lease) {
         let (mut used_time, mut blocked_count) = (Duration::ZERO, 0);
-        let mut interval =
-            if lease.lane == Lane::Retry { FIRST_RETRY_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL };
+        let mut interval = if lease.scheduling_class == SchedulingClass::Retry {
+            FIRST_RETRY_SAMPLE_INTERVAL
+        } else {
+            SAMPLE_INTERVAL
+        };
         let get_time_slice = || Duration::from_micros(lease.time_slice_us.load(Ordering::Relaxed));
         while used_time < get_time_slice().max(TIME_SLICE_MIN) && blocked_count < 2 {
             sleep(interval).await;

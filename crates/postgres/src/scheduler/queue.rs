@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use muster_stream::{Lane, Owner};
+use muster_stream::{Owner, SchedulingClass};
 use tokio::sync::oneshot;
 
 use super::budget::Limits;
@@ -18,11 +18,11 @@ const CHARGE_FACTOR: u32 = 4;
 const DEBT_MAX: Duration = Duration::from_secs(2);
 /// How long a statement gives way to those that update a connected device's results.
 const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
-/// The turn of the newest slow statement while another owner waits.
-const SLOW_TURN: Duration = Duration::from_secs(5);
-/// The first turn of the only slow statement. Each further one is twice as long, so that it can end.
-const FIRST_EXCLUSIVE_TURN: Duration = Duration::from_secs(1);
-/// Longer than any statement, so an account outlives the wait for a turn.
+/// The time slice of the newest slow statement while another owner waits.
+const SLOW_TIME_SLICE: Duration = Duration::from_secs(5);
+/// The first time slice of the only slow statement. Each further one is twice as long, so that it can end.
+const FIRST_EXCLUSIVE_TIME_SLICE: Duration = Duration::from_secs(1);
+/// Longer than any statement, so an account outlives the wait for a time slice.
 const ACCOUNT_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The limit within which a statement holds its connection.
@@ -116,7 +116,7 @@ impl Queue {
     /// Ends or withdraws a statement, and charges its owner.
     pub fn remove_statement(&mut self, id: StatementId, is_preempted: bool, now: Instant) {
         self.waiting[id.first_share as usize].remove(&id);
-        let statement = self.running.extract_if(.., |own| own.id == id).next();
+        let statement = self.running.extract_if(.., |running| running.id == id).next();
         if let Some(RunningStatement { share, owner: Some(owner), started_at, .. }) = statement {
             let new_account = Account { paid_at: started_at, preempted_duration: Duration::ZERO };
             let account = self.accounts.entry(owner).or_insert(new_account);
@@ -132,7 +132,7 @@ impl Queue {
 
     /// Moves a running statement to the slow share if that has room, and returns whether it did.
     pub fn try_extend(&mut self, id: StatementId, now: Instant) -> bool {
-        let index = self.running.iter().position(|own| own.id == id);
+        let index = self.running.iter().position(|candidate| candidate.id == id);
         let index = index.filter(|&index| self.has_room(Share::Slow, &self.running[index].owner));
         let Some(index) = index else { return false };
         self.running[index].share = Share::Slow;
@@ -141,14 +141,14 @@ impl Queue {
     }
 
     /// Whether the slow statement `id` must give way to another owner. Only the newest one does.
-    pub fn is_turn_over(&self, id: StatementId, now: Instant) -> bool {
-        let newest = self.iter_running(Share::Slow).last().filter(|own| own.id == id);
+    pub fn is_time_slice_over(&self, id: StatementId, now: Instant) -> bool {
+        let newest = self.iter_running(Share::Slow).last().filter(|candidate| candidate.id == id);
         let Some(RunningStatement { owner, started_at, .. }) = newest else { return false };
         let account = owner.as_ref().and_then(|owner| self.accounts.get(owner));
-        let last_turn = account.map_or(Duration::ZERO, |account| account.preempted_duration);
-        let turn = match self.count_running(Share::Slow) {
-            1 => FIRST_EXCLUSIVE_TURN.max(2 * last_turn),
-            _ => SLOW_TURN,
+        let last_time_slice = account.map_or(Duration::ZERO, |account| account.preempted_duration);
+        let time_slice = match self.count_running(Share::Slow) {
+            1 => FIRST_EXCLUSIVE_TIME_SLICE.max(2 * last_time_slice),
+            _ => SLOW_TIME_SLICE,
         };
         let is_statement_waiting = self.waiting[Share::Slow as usize].values().any(|other| {
             other.owner != *owner
@@ -158,7 +158,7 @@ impl Queue {
         let is_scan_waiting = self.count_running(Share::Scan) == 0
             && self.count_waiting(Share::Scan) > 0
             && !self.has_room(Share::Scan, &None);
-        now >= *started_at + turn && (is_statement_waiting || is_scan_waiting)
+        now >= *started_at + time_slice && (is_statement_waiting || is_scan_waiting)
     }
 
     pub fn count_running(&self, share: Share) -> usize {
@@ -170,14 +170,15 @@ impl Queue {
     }
 
     fn iter_running(&self, share: Share) -> impl Iterator<Item = &RunningStatement> {
-        self.running.iter().filter(move |own| own.share == share)
+        self.running.iter().filter(move |candidate| candidate.share == share)
     }
 
     /// One owner never has all of several slow connections.
     fn has_owner_room(&self, owner: &Option<Owner>) -> bool {
-        let own_statements = self.iter_running(Share::Slow).filter(|own| own.owner == *owner);
+        let own_statements =
+            self.iter_running(Share::Slow).filter(|running| running.owner == *owner);
         owner.is_none()
-            || own_statements.count() < Lane::get_owner_count_max(self.limits.slow_count)
+            || own_statements.count() < SchedulingClass::get_owner_count_max(self.limits.slow_count)
     }
 
     fn has_room(&self, share: Share, owner: &Option<Owner>) -> bool {
@@ -185,7 +186,7 @@ impl Queue {
         let has_long_room = || count(Share::Slow) + count(Share::Scan) < limits.get_long_count();
         match share {
             Share::Quick => true,
-            Share::Limited => count(share) < Lane::get_retry_count_max(limits.size),
+            Share::Limited => count(share) < SchedulingClass::get_retry_count_max(limits.size),
             Share::Slow => {
                 count(share) < limits.slow_count && has_long_room() && self.has_owner_room(owner)
             }
@@ -197,7 +198,7 @@ impl Queue {
         let shares = [Share::Quick, Share::Limited, Share::Slow, Share::Scan].into_iter();
         let find_first = |share| {
             let mut statements = self.waiting[share as usize].iter();
-            statements.find(|(_, own)| self.has_room(share, &own.owner)).map(|(&id, _)| id)
+            statements.find(|(_, item)| self.has_room(share, &item.owner)).map(|(&id, _)| id)
         };
         shares.filter(|&share| self.has_room(share, &None)).filter_map(find_first).min()
     }
@@ -234,7 +235,7 @@ mod tests {
     }
 
     fn is_running(queue: &Queue, id: StatementId) -> bool {
-        queue.running.iter().any(|own| own.id == id)
+        queue.running.iter().any(|candidate| candidate.id == id)
     }
 
     #[test]
@@ -283,7 +284,7 @@ mod tests {
         let (mut queue, mut now) = (create_queue(2), Instant::now());
         let (start_time, duration) = (now, Duration::from_secs(20));
         let mut pending =
-            Vec::from(["a", "b"].map(|own| (own, add(&mut queue, Share::Slow, own, now))));
+            Vec::from(["a", "b"].map(|item| (item, add(&mut queue, Share::Slow, item, now))));
         while let Some(index) = pending.iter().position(|&(_, id)| is_running(&queue, id)) {
             now += 100 * MILLISECOND;
             assert!(now - start_time < 8 * duration, "{pending:?} have not ended");
@@ -291,7 +292,7 @@ mod tests {
             if now - queue.running[0].started_at >= duration {
                 queue.remove_statement(id, false, now);
                 pending.remove(index);
-            } else if queue.is_turn_over(id, now) {
+            } else if queue.is_time_slice_over(id, now) {
                 queue.remove_statement(id, true, now);
                 pending[index].1 = add(&mut queue, Share::Slow, owner, now);
             }
@@ -305,9 +306,9 @@ mod tests {
         let ids = [0, 1, 2].map(|index| {
             add(&mut queue, Share::Slow, &index.to_string(), now + index * MILLISECOND)
         });
-        let later = now + 2 * SLOW_TURN;
-        assert_eq!(ids.map(|id| queue.is_turn_over(id, later)), [false; 3]);
+        let later = now + 2 * SLOW_TIME_SLICE;
+        assert_eq!(ids.map(|id| queue.is_time_slice_over(id, later)), [false; 3]);
         add(&mut queue, Share::Slow, "waiting", later);
-        assert_eq!(ids.map(|id| queue.is_turn_over(id, later)), [false, false, true]);
+        assert_eq!(ids.map(|id| queue.is_time_slice_over(id, later)), [false, false, true]);
     }
 }

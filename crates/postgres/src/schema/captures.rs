@@ -42,11 +42,12 @@ async fn find_captures(
     schema: &Schema,
 ) -> Result<BTreeMap<DefinitionId, String>, Error> {
     let catalogs = super::deploy::load_stored_catalogs(client).await?;
-    let plans = catalogs.iter().flat_map(|own| &own.mutations).map(|plan| (plan.id, plan));
+    let plans = catalogs.iter().flat_map(|catalog| &catalog.mutations).map(|plan| (plan.id, plan));
     let mut captures = BTreeMap::new();
     for (id, plan) in BTreeMap::from_iter(plans) {
-        let own_catalogs =
-            catalogs.iter().filter(|own| own.mutations.iter().any(|own| own.id == id));
+        let own_catalogs = catalogs
+            .iter()
+            .filter(|catalog| catalog.mutations.iter().any(|mutation| mutation.id == id));
         let listed = BTreeSet::from_iter(own_catalogs.flat_map(iter_columns));
         let function_name = format!("mutation_{:016x}", u64::from_be_bytes(id.0));
         let mut names = Vec::new();
@@ -73,9 +74,9 @@ async fn find_captures(
 
 fn iter_columns(catalog: &Catalog) -> impl Iterator<Item = (&QualifiedName, &Name)> {
     let statements = catalog.mutations.iter().flat_map(|plan| &plan.statements);
-    let tables = statements.flat_map(|own| &own.rows).map(|own| &own.table);
+    let tables = statements.flat_map(|statement| &statement.rows).map(|item| &item.table);
     (tables.chain(super::deploy::list_query_tables(catalog)))
-        .flat_map(|table| table.columns.iter().map(|own| (&table.name, &own.name)))
+        .flat_map(|table| table.columns.iter().map(|column| (&table.name, &column.name)))
 }
 
 /// Stores the result of [`load_captures`].

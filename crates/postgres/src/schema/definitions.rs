@@ -115,8 +115,8 @@ impl DefinitionStates {
         for row in read_table("muster.definitions", sql).await? {
             let Ok(id) = row.get::<_, &[u8]>(0).try_into().map(DefinitionId) else { continue };
             let is_retired: Option<bool> = row.get(2);
-            let decision =
-                is_retired.map(|own| if own { Decision::Retire } else { Decision::Keep });
+            let decision = is_retired
+                .map(|is_retired| if is_retired { Decision::Retire } else { Decision::Keep });
             states.decisions.extend(decision.map(|decision| (id, decision)));
             checked_ids.extend(row.get::<_, bool>(1).then_some(id));
             let is_current = row.get::<_, Option<i32>>(3) == Some(CHECK_VERSION);
@@ -160,7 +160,9 @@ impl DefinitionStates {
             let captures = load_captures(client, &schema).await?.into_iter();
             for (id, reason) in captures.filter(|(id, _)| states.rechecked_ids.contains(id)) {
                 let suspension = states.suspensions.entry(id);
-                suspension.and_modify(|own| *own += &format!("; {reason}")).or_insert(reason);
+                suspension
+                    .and_modify(|suspension| *suspension += &format!("; {reason}"))
+                    .or_insert(reason);
                 states.captured_ids.insert(id);
             }
         }
@@ -182,7 +184,9 @@ impl DefinitionStates {
                  VALUES (decode('{:016x}', 'hex'), false, {version}, {}) ON CONFLICT (id) DO UPDATE\n\
                  SET recheck_version = excluded.recheck_version, suspension = excluded.suspension;\n",
                 u64::from_be_bytes(id.0),
-                self.suspensions.get(id).map_or("NULL".into(), |own| quote_literal(own))
+                self.suspensions
+                    .get(id)
+                    .map_or("NULL".into(), |suspension| quote_literal(suspension))
             )
         };
         self.rechecked_ids.union(&self.relinked_ids).map(format_upsert).collect()
@@ -259,11 +263,11 @@ impl DefinitionStates {
         let describe = |(id, (name, change, is_query)): (DefinitionId, (&str, _, _))| {
             let suspension = self.suspensions.get(&id);
             let new_ids: Vec<_> = match is_query {
-                true => catalog.iter_parts(name).map(|own| own.id).collect(),
-                false => catalog.find_mutation(name).iter().map(|own| own.id).collect(),
+                true => catalog.iter_parts(name).map(|part| part.id).collect(),
+                false => catalog.find_mutation(name).iter().map(|item| item.id).collect(),
             };
-            let exempted = new_ids.iter().filter_map(|own| exemptions.get(own));
-            let exempted = Vec::from_iter(exempted.flat_map(|own| own.split("; ")));
+            let exempted = new_ids.iter().filter_map(|new_id| exemptions.get(new_id));
+            let exempted = Vec::from_iter(exempted.flat_map(|item| item.split("; ")));
             OutdatedDefinition {
                 id,
                 name: name.into(),
@@ -273,10 +277,11 @@ impl DefinitionStates {
                 may_be_unchanged: is_query
                     && suspension.is_none()
                     && self.rechecked_ids.contains(&id)
-                    && catalog.composed_queries.iter().any(|own| *own.name == *name),
+                    && catalog.composed_queries.iter().any(|query| *query.name == *name),
                 suspension: suspension.cloned(),
-                is_exempted: suspension
-                    .is_some_and(|own| own.split("; ").all(|reason| exempted.contains(&reason))),
+                is_exempted: suspension.is_some_and(|suspension| {
+                    suspension.split("; ").all(|reason| exempted.contains(&reason))
+                }),
             }
         };
         Ok(outdated.into_iter().map(describe).collect())
@@ -297,7 +302,8 @@ fn find_narrowing(
 }
 
 fn has_same_sql(old: &MutationPlan, new: &MutationPlan) -> bool {
-    let get_table_name = |own: &Statement| own.get_table().map(|table| table.name.clone());
+    let get_table_name =
+        |statement: &Statement| statement.get_table().map(|table| table.name.clone());
     (&old.parameters, &old.policy_role) == (&new.parameters, &new.policy_role)
         && old.statements.len() == new.statements.len()
         && old.statements.iter().zip(&new.statements).all(|(old, new)| {

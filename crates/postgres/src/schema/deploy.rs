@@ -162,8 +162,8 @@ fn create_calls_sql(catalog: &Catalog) -> String {
         )
     };
     let generated_columns = catalog.queries.iter().flat_map(|plan| {
-        let columns = plan.generated_columns.iter().filter(|own| !own.expr.is_exact());
-        columns.map(|own| (&plan.sources[own.source].table.name, &own.name))
+        let columns = plan.generated_columns.iter().filter(|column| !column.expr.is_exact());
+        columns.map(|column| (&plan.sources[column.source].table.name, &column.name))
     });
     let (mut checks, mut updates) =
         (String::new(), String::from_iter(names.into_iter().map(format_update)));

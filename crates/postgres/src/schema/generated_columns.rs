@@ -26,7 +26,7 @@ pub(crate) async fn check_generated_columns(
     index: usize,
 ) -> Result<(), Error> {
     let table = &plan.sources[index].table.name;
-    for column in plan.generated_columns.iter().filter(|own| own.source == index) {
+    for column in plan.generated_columns.iter().filter(|column| column.source == index) {
         let change = find_change(client, table, column).await?;
         client.batch_execute(RESET_SQL).await?;
         if let Some(change) = change {
@@ -68,14 +68,14 @@ async fn find_change(
 /// Whether the column rounds or pads its values, and `expr` does not.
 fn lacks_modifier_cast(expr: &Expr, description: &TypeDescription) -> bool {
     let is_delegated_cast =
-        |own: &Expr| matches!(own, Expr::Sql(call) if &*call.name == SqlCall::CAST);
+        |expr: &Expr| matches!(expr, Expr::Sql(call) if &*call.name == SqlCall::CAST);
     match description.to_type().get_scalar_type() {
         Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
             description.has_modifier() && !expr.contains(is_delegated_cast)
         }
         Type::Char(1..) => {
             expr.contains(is_delegated_cast)
-                && !expr.contains(|own| matches!(own, Expr::Cast { to, .. } if matches!(to.get_scalar_type(), Type::Char(1..))))
+                && !expr.contains(|character| matches!(character, Expr::Cast { to, .. } if matches!(to.get_scalar_type(), Type::Char(1..))))
         }
         _ => false,
     }

@@ -86,7 +86,7 @@ async fn find_broken_definitions(
     deployments.refresh(client).await?;
     let adaptations = deployments.adaptations.borrow().clone();
     for catalog in states.get_catalogs() {
-        let adapted = adaptations.get_catalog(catalog.id).map_or(catalog, |own| own);
+        let adapted = adaptations.get_catalog(catalog.id).map_or(catalog, |catalog| catalog);
         let mut problems = Vec::new();
         for (deployed, plan) in catalog.queries.iter().zip(&adapted.queries) {
             if plan.parent.is_none() {

@@ -157,8 +157,11 @@ fn create_cleanup_sql(index: usize) -> String {
         let line = line.strip_prefix("CREATE ")?.trim_start_matches("UNLOGGED ");
         let (kind, rest) = line.split_once(" muster.")?;
         let name = rest.split([' ', '(']).next()?;
-        let is_new = !MIGRATIONS[..index].iter().any(|own| {
-            own.split(|own: char| !own.is_ascii_alphanumeric() && own != '_' && own != '.')
+        let is_new = !MIGRATIONS[..index].iter().any(|migration| {
+            migration
+                .split(|character: char| {
+                    !character.is_ascii_alphanumeric() && character != '_' && character != '.'
+                })
                 .any(|word| word.strip_prefix("muster.") == Some(name))
         });
         (is_new && matches!(kind, "TABLE" | "VIEW" | "FUNCTION" | "PROCEDURE"))

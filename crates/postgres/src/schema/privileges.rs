@@ -38,9 +38,12 @@ pub(super) async fn list_application_grants(
     let mut privileges = BTreeMap::<QualifiedName, BTreeSet<_>>::new();
     let statements = || mutations.iter().flat_map(|plan| &plan.statements);
     let lookups =
-        statements().flat_map(|statement| &statement.rows).map(|own| own.table.name.clone());
+        statements().flat_map(|statement| &statement.rows).map(|item| item.table.name.clone());
     let ids = Vec::from_iter(
-        mutations.iter().filter(|own| own.policy_role.is_none()).map(|own| get_mutation_id(own)),
+        mutations
+            .iter()
+            .filter(|mutation| mutation.policy_role.is_none())
+            .map(|mutation| get_mutation_id(mutation)),
     );
     let rows = client.query(BOUND_TABLES_SQL, &[&ids]).await?;
     let bound = rows.iter().map(|row| QualifiedName {
@@ -64,8 +67,10 @@ pub(super) async fn list_application_grants(
         });
     }
     let mut grants = Vec::new();
-    let roles = mutations.iter().flat_map(|own| &own.policy_role).map(|own| &own.name);
-    for name in BTreeSet::from_iter(roles.chain(reexecutions.iter().flat_map(|own| &own.role))) {
+    let roles = mutations.iter().flat_map(|mutation| &mutation.policy_role).map(|item| &item.name);
+    for name in BTreeSet::from_iter(
+        roles.chain(reexecutions.iter().flat_map(|reexecution| &reexecution.role)),
+    ) {
         if client
             .query_opt("SELECT FROM pg_roles WHERE rolname::text = $1", &[name])
             .await?

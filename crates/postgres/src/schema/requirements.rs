@@ -88,7 +88,7 @@ fn list_join_columns(source: &Source) -> Option<Vec<usize>> {
     let link = source.link.as_ref().filter(|link| link.kind != LinkKind::Subquery)?;
     let equalities = source.filter.iter().flat_map(Expr::iter_equal_sides);
     let constant_columns = equalities.filter_map(|sides| match sides {
-        (Expr::Column(own), other) if !other.has_column() => Some(own.column),
+        (Expr::Column(column), other) if !other.has_column() => Some(column.column),
         _ => None,
     });
     Some(link.columns.iter().map(|pair| pair.1).chain(constant_columns).collect())

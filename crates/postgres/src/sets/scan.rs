@@ -77,7 +77,10 @@ impl SetDatabase {
         let start =
             self.begin_transaction(query, range.and_then(|range| range.snapshot_name.as_deref()));
         let result = run_with_timeout("starting a scan", CONTROL_TIMEOUT, start).await;
-        if result.as_ref().is_err_and(|own| own.get_code() == Some(&SqlState::LOCK_NOT_AVAILABLE)) {
+        if result
+            .as_ref()
+            .is_err_and(|result| result.get_code() == Some(&SqlState::LOCK_NOT_AVAILABLE))
+        {
             self.locked_tables.lock().unwrap().insert(name.clone(), Instant::now());
         }
         classify_result(result)
@@ -287,8 +290,8 @@ impl SetScan {
         };
         let statement = client.prepare(&sql).await?;
         let values = plan.parameters.iter().zip(parameters.iter());
-        let values = values.map(|(own, value)| {
-            TextValue(value.to_postgres_text(&own.value_type.strip_modifier()))
+        let values = values.map(|(item, value)| {
+            TextValue(value.to_postgres_text(&item.value_type.strip_modifier()))
         });
         let rows = client.query_raw(&statement, Vec::from_iter(values)).await?;
         Ok((statement, rows))

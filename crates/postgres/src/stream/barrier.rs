@@ -32,7 +32,7 @@ impl Barrier {
     pub fn find(content: &[u8], node_id: u64) -> Option<Self> {
         content.chunks(3 * size_of::<u64>()).enumerate().find_map(|(index, mut bytes)| {
             let mut read = || bytes.try_get_u64().ok();
-            read().filter(|own| *own == node_id)?;
+            read().filter(|candidate| *candidate == node_id)?;
             let (number, sent_time) = (read()?, Duration::from_nanos(read()?));
             Some(Self { node_id, number, sent_time, is_delegated: index > 0 })
         })

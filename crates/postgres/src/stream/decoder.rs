@@ -69,13 +69,13 @@ impl Decoder {
                     self.resolve_table(relation_id, client).await?;
                     table = get_table(&mut self.tables, relation_id)?;
                 }
-                if table.owner.as_ref().is_none_or(|own| self.invalid_tables.contains(own)) {
+                if table.owner.as_ref().is_none_or(|owner| self.invalid_tables.contains(owner)) {
                     return Ok(());
                 }
                 match table.decode_change(is_insert, old, new) {
                     Some(change) => self.add_change(relation_id, change, bytes.len())?,
                     None => {
-                        table.owner.clone().into_iter().for_each(|own| self.invalidate_table(own))
+                        table.owner.clone().into_iter().for_each(|item| self.invalidate_table(item))
                     }
                 }
             }
@@ -154,8 +154,9 @@ impl Decoder {
             self.resolve_table(id, client).await?;
         }
         let table = get_table(&mut self.tables, id)?;
-        let is_usable =
-            |own: &Arc<Relation>| table.is_resolved && own.columns.len() == summary.columns.len();
+        let is_usable = |relation: &Arc<Relation>| {
+            table.is_resolved && relation.columns.len() == summary.columns.len()
+        };
         match (table.owner.clone(), table.relation.clone().filter(is_usable)) {
             (None, _) => {}
             (Some(name), Some(relation)) if !self.invalid_tables.contains(&name) => {
@@ -170,7 +171,9 @@ impl Decoder {
     pub fn finish_transaction(&mut self) -> (Vec<Change>, usize) {
         // A partition may have left an invalid table, which a query during this transaction cannot see.
         for name in &self.invalid_tables {
-            self.tables.values_mut().for_each(|table| drop(table.owner.take_if(|own| own == name)));
+            self.tables
+                .values_mut()
+                .for_each(|table| drop(table.owner.take_if(|owner| owner == name)));
         }
         let mut changes = std::mem::take(&mut self.changes);
         self.bulk_changes.retain(|bulk| !self.invalid_tables.contains(&bulk.relation.name));

@@ -61,8 +61,11 @@ pub(super) async fn detect_failovers(context: Arc<Context>) -> Infallible {
         if standbys.is_empty() {
             let primary = context.primary.borrow().clone();
             lost_epoch = primary.epoch;
-            let endpoints =
-                context.connector.endpoints.iter().filter(|own| **own != primary.endpoint);
+            let endpoints = context
+                .connector
+                .endpoints
+                .iter()
+                .filter(|endpoint| **endpoint != primary.endpoint);
             standbys.extend(endpoints.map(|endpoint| Standby {
                 endpoint,
                 connection: None,

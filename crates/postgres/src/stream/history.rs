@@ -56,7 +56,7 @@ pub(crate) struct HistoryMonitor(Mutex<State>);
 
 impl HistoryMonitor {
     pub fn new(database_id: DatabaseId, saved: Option<ReleasedHistory>) -> Self {
-        let released = saved.filter(|own| own.database_id == database_id);
+        let released = saved.filter(|saved| saved.database_id == database_id);
         let released = released.unwrap_or(ReleasedHistory { database_id, ..Default::default() });
         Self(State { released, ..State::default() }.into())
     }
@@ -93,8 +93,8 @@ impl HistoryMonitor {
             state.released.commit = (position.lsn, xid, time_us);
             state.last_commits.last_mut().into_iter().for_each(|last| last.1 = commit);
         }
-        state.next_mark.take_if(|(own, _)| own.epoch != position.epoch);
-        if let Some((_, mark)) = state.next_mark.take_if(|(own, _)| own.lsn <= position.lsn) {
+        state.next_mark.take_if(|(candidate, _)| candidate.epoch != position.epoch);
+        if let Some((_, mark)) = state.next_mark.take_if(|(item, _)| item.lsn <= position.lsn) {
             state.released.mark = mark;
         }
     }

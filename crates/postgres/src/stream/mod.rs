@@ -1,7 +1,7 @@
 //! The change stream: a replication slot, followed across restarts and failovers.
 //!
 //! A *replication session* lasts as long as its connections to one primary. Within it, the reader
-//! decodes transactions, the gate releases those that are durable, the barrier writer commits
+//! decodes transactions, the monitor releases those that are durable, the barrier writer commits
 //! heartbeats, and maintenance acknowledges WAL and looks for DDL and deployments.
 
 mod activity;
@@ -9,10 +9,10 @@ mod barrier;
 mod barrier_writer;
 mod context;
 mod decoder;
+mod durability_monitor;
 mod event;
 mod failover;
 mod failover_slot;
-mod gate;
 mod history;
 mod maintenance;
 mod open_transactions;

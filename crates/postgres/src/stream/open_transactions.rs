@@ -124,7 +124,7 @@ impl OpenTransactions {
         subtransaction_xid: u32,
         message: Bytes,
     ) -> Result<(), Error> {
-        let subtransaction = Some(subtransaction_xid).filter(|own| *own != xid);
+        let subtransaction = Some(subtransaction_xid).filter(|candidate| *candidate != xid);
         match parse_message(&message).ok_or_else(create_malformed_error)? {
             Message::Relation(id, _) => {
                 let description = self.create_description(message);
@@ -168,7 +168,8 @@ impl OpenTransactions {
 
     /// Forgets the values of the columns that have the most, until the summaries are within their limit.
     pub fn finish_block(&mut self) {
-        let tables = self.transactions.values_mut().flat_map(|own| own.tables.values_mut());
+        let tables =
+            self.transactions.values_mut().flat_map(|transaction| transaction.tables.values_mut());
         let mut columns = Vec::from_iter(tables.flat_map(|table| match &mut table.rows {
             Rows::Summarized(summarizer) => summarizer.summary.columns.as_mut_slice(),
             _ => &mut [],
@@ -202,7 +203,7 @@ impl OpenTransactions {
     ) -> Result<VecDeque<Event>, Error> {
         let mut transaction = self.remove_transaction(commit.xid).unwrap_or_default();
         transaction.remove_rollbacks(client).await?;
-        let mut events = VecDeque::from_iter(transaction.events.into_iter().map(|(_, own)| own));
+        let mut events = VecDeque::from_iter(transaction.events.into_iter().map(|(_, item)| item));
         for (id, table) in transaction.tables {
             match table.rows {
                 Rows::Buffered { .. } => {}
@@ -222,7 +223,7 @@ impl OpenTransactions {
                 _ => drop(self.descriptions.insert(id, table.description)),
             }
         }
-        let is_description = |own: &Event| matches!(own, Event::Data(data) if get_described_relation(data).is_some());
+        let is_description = |event: &Event| matches!(event, Event::Data(data) if get_described_relation(data).is_some());
         if transaction.has_message || !events.iter().all(is_description) {
             events.push_back(Event::Commit { commit, end_lsn });
         }
@@ -252,7 +253,7 @@ impl OpenTransaction {
             Some(Message::Relation(_, relation)) if table.has_one_description => {
                 let columns = relation.columns.iter();
                 let column_types = Vec::from_iter(
-                    columns.map(|own| Type::from_oid(own.type_id, own.type_modifier)),
+                    columns.map(|column| Type::from_oid(column.type_id, column.type_modifier)),
                 );
                 let summary = RowSummary::new(column_types.iter().map(Option::as_ref));
                 Rows::Summarized(Summarizer { column_types, summary, buffer: Vec::new() })
@@ -300,7 +301,8 @@ impl OpenTable {
         let Rows::Summarized(Summarizer { column_types, summary, buffer }) = &mut self.rows else {
             return;
         };
-        let has_other_length = old.iter().chain(&new).any(|own| own.len() != column_types.len());
+        let has_other_length =
+            old.iter().chain(&new).any(|candidate| candidate.len() != column_types.len());
         if has_other_length || (old.is_none() && !is_insert) {
             self.rows = Rows::Unknown;
             return;
@@ -311,9 +313,10 @@ impl OpenTable {
         {
             let old_datum = old.as_ref().map(|tuple| tuple[index]);
             // The parser does not keep the bytes of a value in text format.
-            let new_datum = new.as_ref().map(|tuple| tuple[index]).filter(|&own| {
-                old_datum
-                    .is_none_or(|old| own == Datum::Text || (own != Datum::Unchanged && own != old))
+            let new_datum = new.as_ref().map(|tuple| tuple[index]).filter(|&candidate| {
+                old_datum.is_none_or(|old| {
+                    candidate == Datum::Text || (candidate != Datum::Unchanged && candidate != old)
+                })
             });
             column.is_updated |= old_datum.is_some() && new_datum.is_some();
             let Some(value_type) = value_type.as_ref().filter(|_| column.is_tracked()) else {

@@ -1,4 +1,4 @@
-//! Reads transactions for the gate, and changes sources between two of them.
+//! Reads transactions for the monitor, and changes sources between two of them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -8,15 +8,15 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::activity::watch_activity;
 use super::context::Upstream;
+use super::durability_monitor::QueuedTransaction;
 use super::event::Commit;
-use super::gate::QueuedTransaction;
 use super::output::DecodedTransaction;
 use super::slot;
 use super::source::{Source, Transport};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
 
-/// The bound of the queue between the reader and the gate.
+/// The bound of the queue between the reader and the monitor.
 const QUEUE_BYTES_MAX: usize = 16 << 20;
 /// How far a relay may be behind this node's own slot, which waits for it meanwhile.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
@@ -57,7 +57,7 @@ impl Reader {
         budget: &Arc<Semaphore>,
     ) -> Result<Infallible, Error> {
         let context = self.upstream.context.clone();
-        let create_end_error = || Error::Interrupted("the gate has stopped".into());
+        let create_end_error = || Error::Interrupted("the monitor has stopped".into());
         if let Some(commit) = resume_commit {
             self.expect_commit(commit).await?;
         }
@@ -65,10 +65,10 @@ impl Reader {
             let transaction = self.read_transaction().await?;
             let commit = transaction.commit;
             self.source.acknowledge_wal();
-            if let Some(barrier) = transaction.barrier.filter(|own| !own.is_delegated) {
+            if let Some(barrier) = transaction.barrier.filter(|barrier| !barrier.is_delegated) {
                 context.decoding_lag.lock().unwrap().handle_arrival(barrier);
             }
-            // Another node's barrier is not worth a poll of the gate.
+            // Another node's barrier is not worth a poll of the monitor.
             if transaction.barrier.is_some() || !transaction.changes.is_empty() {
                 let share = transaction.size_bytes.min(QUEUE_BYTES_MAX) as u32;
                 let permit = budget.clone().acquire_many_owned(share).await;
@@ -123,7 +123,7 @@ impl Reader {
     async fn join_relay(&mut self, commit: Commit) -> Result<(), Error> {
         let Transport::Slot(_, Some(publisher)) = &mut self.source.transport else { return Ok(()) };
         let create_source =
-            |own| Source::new(self.upstream.clone(), Transport::Relay(Box::new(own)));
+            |item| Source::new(self.upstream.clone(), Transport::Relay(Box::new(item)));
         let Some(mut candidate) =
             self.candidate.take().or_else(|| publisher.take_candidate().map(create_source))
         else {

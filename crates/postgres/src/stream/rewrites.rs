@@ -96,14 +96,14 @@ impl RewriteMonitor {
     /// views then wait until it is visible.
     pub fn add_written_tables(&mut self, transaction: &DecodedTransaction) {
         let names = transaction.changes.iter().map(Change::get_table);
-        self.altered_tables.extend(names.filter(|own| self.versions.contains_key(*own)).cloned());
+        self.altered_tables.extend(names.filter(|name| self.versions.contains_key(*name)).cloned());
     }
 
     /// Makes `transaction` invalidate each altered table, in place of that table's rows.
     pub fn add_invalidations(&self, transaction: &mut DecodedTransaction) {
         let changes = &mut transaction.changes;
         for name in &self.altered_tables {
-            changes.retain(|own| own.get_table() != name);
+            changes.retain(|change| change.get_table() != name);
             changes.insert(0, Change::Invalidate(name.clone()));
         }
     }

@@ -11,8 +11,8 @@ use tokio::task::JoinSet;
 use tokio_postgres::Client;
 
 use super::context::{Context, Slot, Upstream};
+use super::durability_monitor::DurabilityMonitor;
 use super::event::Commit;
-use super::gate::Gate;
 use super::output::Output;
 use super::reader::Reader;
 use super::replication::is_decoding_error;
@@ -24,7 +24,7 @@ use crate::pool::{CONTROL_TIMEOUT, DatabaseSession, Primary};
 use crate::settings::{SlotKind, Topology, check_settings};
 
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(120);
-/// The bound of the queue between the reader and the gate.
+/// The bound of the queue between the reader and the monitor.
 const QUEUE_LENGTH_MAX: usize = 8192;
 /// After this many decoding errors or crashes of the server without a release, the slot's position is
 /// taken to be undecodable and the node starts from a new one.
@@ -126,7 +126,7 @@ impl Follower {
         let open = |settings| DatabaseSession::open(&context.connector, primary, settings);
         let (barrier_session, maintenance_session) =
             tokio::try_join!(open(""), open(maintenance::SESSION_SETTINGS))?;
-        let gate_session = control.share_connection();
+        let monitor_session = control.share_connection();
         context.scheduler.monitor.set_session(&control);
 
         // The barriers also detect a server that hangs while the slot is being created.
@@ -151,7 +151,7 @@ impl Follower {
 
         let (sender, queue) = mpsc::channel(QUEUE_LENGTH_MAX);
         tasks.spawn(slow_source::detect_slow_source(upstream.clone()));
-        let gate = Gate::new(upstream.clone(), gate_session, topology);
+        let monitor = DurabilityMonitor::new(upstream.clone(), monitor_session, topology);
         let reader = Reader { upstream, source, candidate: None };
         tasks.spawn(reader.read_transactions(resume_commit, sender));
         tasks.spawn(maintenance::run_maintenance(context.clone(), maintenance_session));
@@ -159,7 +159,7 @@ impl Follower {
             tasks.spawn(slot::drop_abandoned_slots(context.clone(), endpoint.clone()));
         }
         tokio::select! {
-            result = gate.release_transactions(queue, &mut self.output, &mut self.rewrites) => result,
+            result = monitor.release_transactions(queue, &mut self.output, &mut self.rewrites) => result,
             error = wait_for_failure(&mut tasks) => Err(error),
         }
     }

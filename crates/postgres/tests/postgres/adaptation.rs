@@ -100,7 +100,8 @@ async fn harmless_change_replaces_the_plans_that_it_affects_by_those_of_the_comp
         fixture.run_sql(sql);
         let node = start_node(&fixture).await;
         let adaptations = node.database.get_adaptations();
-        let adapted: &Catalog = adaptations.get_catalog(deployed.id).map_or(&deployed, |own| own);
+        let adapted: &Catalog =
+            adaptations.get_catalog(deployed.id).map_or(&deployed, |catalog| catalog);
         let compiled = compile(&url, &create_queries_sql(), "").await;
         let mut names = Vec::new();
         for (old, new) in deployed.queries.iter().zip(&adapted.queries) {

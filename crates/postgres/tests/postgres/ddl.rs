@@ -128,7 +128,8 @@ async fn partitions_are_reported_under_their_root() {
     else {
         panic!("expected an update");
     };
-    let get_value = |name| &old[relation.columns.iter().position(|own| &*own.0 == name).unwrap()];
+    let get_value =
+        |name| &old[relation.columns.iter().position(|column| &*column.0 == name).unwrap()];
     assert_eq!(["id", "owner"].map(get_value), [21, 5].map(muster_plan::Value::Int).each_ref());
 }
 
@@ -147,7 +148,11 @@ async fn change_that_ends_the_whole_publication_is_still_reported() {
             loop {
                 match node.receive_event().await {
                     StreamEvent::Reset(_) => return,
-                    StreamEvent::Transaction(own) if summarize(&own).contains("items !") => return,
+                    StreamEvent::Transaction(transaction)
+                        if summarize(&transaction).contains("items !") =>
+                    {
+                        return;
+                    }
                     _ => {}
                 }
             }

@@ -195,7 +195,7 @@ async fn catalogs_show_each_way_in_which_a_statement_can_observe_its_transaction
     for (index, (sql, expected)) in cases.into_iter().enumerate() {
         let name = format!("case_{index}");
         let found = mutations.iter().filter(|mutation| *mutation.name == name);
-        let reasons = found.flat_map(|own| own.function_names.iter().chain(&own.obstacles));
+        let reasons = found.flat_map(|item| item.function_names.iter().chain(&item.obstacles));
         assert_eq!(reasons.cloned().collect::<String>(), expected, "{sql}");
         let state_sql = format!(
             "SELECT muster.read_state(id) ? 'commits_alone' FROM muster.mutations WHERE name = '{name}'"

@@ -166,7 +166,7 @@ async fn run_alone(client: &Client, calls: &[Mutation]) -> Option<String> {
                 sql.replace_range(range, &value.to_string());
             }
             let messages = client.simple_query(&sql).await?;
-            let is_required = !OPTIONAL_STATEMENT_PARTS.iter().any(|own| sql.contains(own))
+            let is_required = !OPTIONAL_STATEMENT_PARTS.iter().any(|part| sql.contains(part))
                 && statement.action != Action::Call;
             if is_required
                 && matches!(
@@ -190,8 +190,12 @@ fn create_backlog(fixture: &Fixture, owner: u8, random: &mut StdRng) -> Vec<Muta
         let plan = fixture.catalog.mutations.choose(random).unwrap();
         for _ in 0..random.random_range(1..4) {
             let parameters = (plan.parameters.iter())
-                .map(|own| {
-                    Value::Int(if own.is_claim { owner.into() } else { random.random_range(0..8) })
+                .map(|parameter| {
+                    Value::Int(if parameter.is_claim {
+                        owner.into()
+                    } else {
+                        random.random_range(0..8)
+                    })
                 })
                 .collect();
             mutations.push(Mutation::Run { plan: plan.clone(), parameters });
@@ -213,7 +217,7 @@ fn divide_calls(
             && call_count_max > 1
             && random.random_bool(0.5)
     });
-    writes.flat_map(|own| own.chunks(call_count_max)).map(Vec::from).collect()
+    writes.flat_map(|write| write.chunks(call_count_max)).map(Vec::from).collect()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -235,7 +239,7 @@ async fn compare_backlogs(call_count_max: usize) {
     let (mut sequences, mut rejections, mut wait_count) =
         ([0; DEVICE_COUNT as usize], Vec::new(), 0);
     for (round, migration) in MIGRATIONS.into_iter().enumerate() {
-        [&fixture, &reference].iter().for_each(|own| drop(own.run_sql(migration)));
+        [&fixture, &reference].iter().for_each(|item| drop(item.run_sql(migration)));
         let mut requests = Vec::new();
         for (owner, sequence) in (1..).zip(&mut sequences) {
             let mut request = create_push(owner, *sequence + 1, Vec::new());
@@ -254,13 +258,15 @@ async fn compare_backlogs(call_count_max: usize) {
         }
         let (change_sql, repair_sql) = AMBIGUOUS_MIGRATIONS[round % 2];
         fixture.run_sql(change_sql);
-        let outcomes = join_all(requests.iter().map(|own| node.database.push(own.clone()))).await;
+        let outcomes =
+            join_all(requests.iter().map(|request| node.database.push(request.clone()))).await;
         wait_count += outcomes
             .iter()
-            .filter(|own| matches!(own, PushOutcome::Waiting { wait, .. } if wait.code == "42703"))
+            .filter(|outcome| matches!(outcome, PushOutcome::Waiting { wait, .. } if wait.code == "42703"))
             .count();
         fixture.run_sql(repair_sql);
-        join_all(requests.into_iter().map(|own| push_until_decided(&node.database, own))).await;
+        join_all(requests.into_iter().map(|request| push_until_decided(&node.database, request)))
+            .await;
 
         rejections.sort();
         let expected =
@@ -276,6 +282,6 @@ async fn compare_backlogs(call_count_max: usize) {
     }
     assert!(wait_count > 0);
     for code in ["no_row", "22012", "23505", "P0001", "WK009"] {
-        assert!(rejections.iter().any(|own| own.2 == code), "{code}");
+        assert!(rejections.iter().any(|rejection| rejection.2 == code), "{code}");
     }
 }

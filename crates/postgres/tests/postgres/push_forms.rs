@@ -122,15 +122,15 @@ async fn each_mutation_of_concurrent_pushes_has_its_own_transaction_role_and_cla
     };
     let check_pushes = async |first_sequence: u64| {
         fixture.run_sql("TRUNCATE items, todos, audit, muster.rejections");
-        let pushes = (1..=4).map(|own| {
+        let pushes = (1..=4).map(|index| {
             let calls = [
-                ("add_todo", own),
-                ("add_item", own),
-                ("give_todo", own),
-                ("give_todo", own - 1),
-                ("add_todo", own + 10),
+                ("add_todo", index),
+                ("add_item", index),
+                ("give_todo", index),
+                ("give_todo", index - 1),
+                ("add_todo", index + 10),
             ];
-            push(own, first_sequence, &calls)
+            push(index, first_sequence, &calls)
         });
         for outcome in futures_util::future::join_all(pushes).await {
             assert!(matches!(outcome, PushOutcome::Committed(_)), "{outcome:?}");

@@ -89,8 +89,8 @@ fn create_mutations(catalog: &Catalog, random: &mut StdRng) -> Vec<Mutation> {
         for _ in 0..*[1, 2, 2, 2, 2, 3, 3, 9].choose(random).unwrap() {
             claim += i64::from(random.random_ratio(1, 4));
             let parameters = (plan.parameters.iter())
-                .map(|own| {
-                    Value::Int(if own.is_claim { claim } else { random.random_range(0..12) })
+                .map(|parameter| {
+                    Value::Int(if parameter.is_claim { claim } else { random.random_range(0..12) })
                 })
                 .collect();
             let plan = plan.clone();
@@ -141,7 +141,7 @@ async fn shared_transactions_give_the_outcome_of_one_transaction_per_mutation() 
                 .await;
         }
         first_sequence += mutations.len() as u64;
-        let [actual, expected] = [&fixture, &reference].map(|own| own.run_sql(&dump_sql));
+        let [actual, expected] = [&fixture, &reference].map(|item| item.run_sql(&dump_sql));
         actual
             .lines()
             .zip(expected.lines())

@@ -51,8 +51,8 @@ async fn start_fixture() -> Fixture {
     for (index, (name, annotations, sql)) in DEFINITIONS.into_iter().enumerate() {
         let statement = format_statement(name, sql);
         mutations += &format!("-- name: {name}\n-- access: public\n{annotations}{statement}");
-        concatenated += &["id", "code", "version", "amount"].iter().fold(statement, |sql, own| {
-            sql.replace(&format!(":{own}"), &format!(":{own}_{index}"))
+        concatenated += &["id", "code", "version", "amount"].iter().fold(statement, |sql, item| {
+            sql.replace(&format!(":{item}"), &format!(":{item}_{index}"))
         });
     }
     mutations += &format!("-- name: concatenated\n-- access: public\n{concatenated}");
@@ -79,7 +79,7 @@ async fn push_all(node: &Node, request: PushRequest) {
     let expected = request.first_sequence + request.mutations.len() as u64 - 1;
     let outcome = node.database.push(request).await;
     assert!(
-        matches!(&outcome, PushOutcome::Committed(own) if own.sequence == expected),
+        matches!(&outcome, PushOutcome::Committed(committed) if committed.sequence == expected),
         "{outcome:?}"
     );
 }
@@ -95,12 +95,12 @@ async fn plan_and_description_of_a_transaction_are_those_of_its_concatenated_sql
     let transaction = MutationPlan::create_transaction(&plans).unwrap();
     // Only the device's clock has another index, because the transaction has one more parameter.
     let mut statements = transaction.statements;
-    statements
-        .iter_mut()
-        .for_each(|own| own.renumber_parameters(&|index| index.min(expected.parameters.len())));
+    statements.iter_mut().for_each(|statement| {
+        statement.renumber_parameters(&|index| index.min(expected.parameters.len()))
+    });
     assert_eq!(statements, expected.statements);
 
-    let ids = Vec::from_iter(plans.iter().map(|own| i64::from_be_bytes(own.id.0).to_string()));
+    let ids = Vec::from_iter(plans.iter().map(|plan| i64::from_be_bytes(plan.id.0).to_string()));
     let list_statements = |id: i64| {
         fixture.run_sql(&format!(
             r#"SET muster.call_ids = '{{{}}}';
@@ -133,7 +133,8 @@ async fn failed_call_rejects_all_and_deferred_constraints_wait_for_the_last() {
         &[("place_as_member", 3, 4), ("place_as_member", 4, 3)],
         &[("place_as_member", 3, 9), ("place_as_member", 99, 3)],
     ];
-    let request = create_push(1, 1, writes.map(|own| create_write(&fixture.catalog, own)).into());
+    let request =
+        create_push(1, 1, writes.map(|write| create_write(&fixture.catalog, write)).into());
     push_all(&node, request.clone()).await;
     push_all(&node, request).await;
     assert_eq!(fixture.run_sql(VERDICTS_SQL), "1:no_row 2:23514 3:22012 5:23505 7:no_row");
@@ -195,7 +196,7 @@ async fn dependencies_run_from_and_to_each_call_of_a_transaction() {
         &[("count", 6, 1), ("by_join", 2, 2), ("revise", 3, 2)],
     ];
     let mut request =
-        create_push(1, 1, writes.map(|own| create_write(&fixture.catalog, own)).into());
+        create_push(1, 1, writes.map(|write| create_write(&fixture.catalog, write)).into());
     request.mutations.extend(
         [3, 4]
             .map(|id| create_mutation(&fixture.catalog, "by_join", &[("id", id), ("version", 2)])),
@@ -224,7 +225,7 @@ async fn guard_in_a_trigger_of_a_later_call_puts_the_transaction_in_doubt() {
         &[("count", 3, 1), ("count", 4, 1)],
     ];
     let mut request =
-        create_push(1, 1, writes.map(|own| create_write(&fixture.catalog, own)).into());
+        create_push(1, 1, writes.map(|write| create_write(&fixture.catalog, write)).into());
     let basis = muster_protocol::Basis {
         position: muster_protocol::Position { epoch: node.epoch, lsn: 1 },
         first_undecided_sequence: 1,
@@ -280,7 +281,7 @@ async fn replay_of_a_transaction_is_superseded_as_a_whole() {
             .map(|index| (index, Conditions { first_decision, ..Conditions::default() }))
             .collect(),
         lost_after_us: Some(time_us),
-        ..create_push(1, 1, writes.map(|own| create_write(&fixture.catalog, own)).into())
+        ..create_push(1, 1, writes.map(|write| create_write(&fixture.catalog, write)).into())
     };
     push_all(&node, request).await;
     assert_eq!(fixture.run_sql(VERDICTS_SQL), "1:superseded 3:superseded");

@@ -234,8 +234,11 @@ async fn stream_and_pushes_wait_while_a_dump_is_being_loaded() {
     loop {
         match node.receive_event().await {
             StreamEvent::Interrupted => break,
-            StreamEvent::Transaction(own)
-                if own.changes.iter().all(|change| matches!(change, Change::Invalidate(_))) => {}
+            StreamEvent::Transaction(transaction)
+                if transaction
+                    .changes
+                    .iter()
+                    .all(|change| matches!(change, Change::Invalidate(_))) => {}
             event => panic!("expected an interruption, found {event:?}"),
         }
         assert!(Instant::now() < deadline, "the stream was not interrupted");

@@ -9,8 +9,8 @@ async fn receive_invalidation(node: &mut Node) -> bool {
     loop {
         match node.receive_event().await {
             StreamEvent::Reset(_) => return true,
-            StreamEvent::Transaction(own) if summarize(&own).contains("items") => {
-                return summarize(&own) == "items !";
+            StreamEvent::Transaction(transaction) if summarize(&transaction).contains("items") => {
+                return summarize(&transaction) == "items !";
             }
             _ => {}
         }

@@ -112,7 +112,7 @@ async fn undecodable_value_is_unknown_and_invalidates_nothing() {
     fixture.run_sql("INSERT INTO items (id, tags) VALUES (2, '{1}')");
     let transactions = node.receive_transactions().await;
     assert_eq!(
-        Vec::from_iter(transactions.iter().map(|own| summarize(own))),
+        Vec::from_iter(transactions.iter().map(|transaction| summarize(transaction))),
         ["items +1", "items +2"]
     );
     let Change::Row { new: Some(row), .. } = &transactions[0].changes[0] else { unreachable!() };
@@ -236,7 +236,7 @@ async fn stream_is_not_interrupted_while_the_server_decodes_a_bulk_transaction()
         ));
         loop {
             match node.receive_event().await {
-                StreamEvent::Transaction(own) if own.changes.is_empty() => {}
+                StreamEvent::Transaction(transaction) if transaction.changes.is_empty() => {}
                 StreamEvent::Transaction(_) => break,
                 event => panic!("{event:?}"),
             }

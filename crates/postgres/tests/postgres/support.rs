@@ -238,7 +238,9 @@ pub fn create_mutation(catalog: &Catalog, name: &str, arguments: &[(&str, i64)])
 pub fn create_call(catalog: &Catalog, name: &str, values: serde_json::Value) -> Mutation {
     let plan = catalog.find_mutation(name).unwrap().clone();
     let parameters = (plan.parameters.iter())
-        .map(|own| Value::from_json(&own.value_type, &values[own.get_sql_name()]).unwrap())
+        .map(|parameter| {
+            Value::from_json(&parameter.value_type, &values[parameter.get_sql_name()]).unwrap()
+        })
         .collect();
     Mutation::Run { plan, parameters }
 }

@@ -136,7 +136,9 @@ impl DeviceMultiplexer {
             && hello.subscriptions.iter().zip(0..).all(|(subscription, id)| subscription.id == id)
             && self.previous_lists == self.lists.hash_lists();
         if can_omit {
-            let is_stored_list = |own: &mut Subscription| own.digest.is_some() && !own.is_large_set;
+            let is_stored_list = |subscription: &mut Subscription| {
+                subscription.digest.is_some() && !subscription.is_large_set
+            };
             self.repeated_lists = hello.subscriptions.extract_if(.., is_stored_list).collect();
             hello.repeated_lists = self.previous_lists;
         }

@@ -59,7 +59,7 @@ pub struct NodeMultiplexer {
     lacks_repeated_lists: bool,
     sets: BackgroundQueue<ServerMessage>,
     attachments: BackgroundQueue<ServerMessage>,
-    is_attachments_turn: bool,
+    are_attachments_first: bool,
     is_superseded: bool,
     /// The frame of the last large push, until a reply. The end of the connection can cancel that push.
     unanswered_push: Option<Bytes>,
@@ -77,7 +77,7 @@ impl NodeMultiplexer {
             lacks_repeated_lists: false,
             sets: BackgroundQueue::default(),
             attachments: BackgroundQueue::default(),
-            is_attachments_turn: false,
+            are_attachments_first: false,
             is_superseded: false,
             unanswered_push: None,
         }
@@ -277,9 +277,9 @@ impl NodeMultiplexer {
             return None;
         }
         self.lists.poll_frame(&mut self.channel, now).or_else(|| {
-            self.is_attachments_turn ^= true;
+            self.are_attachments_first ^= true;
             let mut queues = [&mut self.sets, &mut self.attachments];
-            queues.rotate_left(self.is_attachments_turn.into());
+            queues.rotate_left(self.are_attachments_first.into());
             queues.into_iter().find_map(|queue| queue.poll_frame(&mut self.channel, now))
         })
     }

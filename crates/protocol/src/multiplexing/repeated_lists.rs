@@ -50,8 +50,9 @@ impl PreviousLists {
                 self.lists.entry(id).and_modify(|list| list.1 = digest);
             }
         }
-        let used_ids =
-            std::collections::BTreeSet::from_iter(subscriptions.iter().map(|own| own.id));
+        let used_ids = std::collections::BTreeSet::from_iter(
+            subscriptions.iter().map(|subscription| subscription.id),
+        );
         let ids = (0..).filter(|id| !used_ids.contains(id));
         let lists = self.lists.into_values().filter(|(_, digest)| digest.is_some());
         subscriptions.extend(lists.zip(ids).map(|(((definition, arguments), digest), id)| {

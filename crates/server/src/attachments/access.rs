@@ -6,7 +6,7 @@ use muster_postgres::{AttachmentSearch, Mutation};
 use muster_protocol::{
     ATTACHMENT_QUERY_COUNT_MAX, AttachmentProof, ErrorCode, QueryReference, Subscription, WireError,
 };
-use muster_stream::{FetchError, Lane};
+use muster_stream::{FetchError, SchedulingClass};
 
 use crate::connections::session::{Session, lock};
 use crate::error::create_error;
@@ -74,9 +74,11 @@ pub(super) async fn is_hash_readable(
             fields,
             hash,
         };
-        let mut result = node.database.find_attachment(&search, Lane::Single, &token.subject).await;
+        let mut result =
+            node.database.find_attachment(&search, SchedulingClass::Single, &token.subject).await;
         if let Err(FetchError::Preempted) = result {
-            result = node.database.find_attachment(&search, Lane::Slow, &token.subject).await;
+            result =
+                node.database.find_attachment(&search, SchedulingClass::Slow, &token.subject).await;
         }
         match result {
             Ok(true) => return Ok(true),

@@ -106,7 +106,7 @@ impl ObjectStore {
         if chunk_count > 1 {
             let objects = self.store.list(Some(&Area::Uploads.get_path(hash)));
             saved_paths =
-                run_with_timeout(objects.map_ok(|own| own.location).try_collect()).await?;
+                run_with_timeout(objects.map_ok(|object| object.location).try_collect()).await?;
         }
         let is_saved = |index: &u32| saved_paths.contains(&get_chunk_path(hash, *index));
         Ok(UploadState::Partial((0..chunk_count - 1).take_while(is_saved).count() as u32))
@@ -144,8 +144,11 @@ impl ObjectStore {
         }
         run_with_timeout(writer.shutdown()).await?;
         // The search for orphans deletes what this leaves.
-        let _ =
-            self.delete_objects(saved_indexes.map(|own| get_chunk_path(hash, own)).collect()).await;
+        let _ = self
+            .delete_objects(
+                saved_indexes.map(|saved_index| get_chunk_path(hash, saved_index)).collect(),
+            )
+            .await;
         Ok(())
     }
 
@@ -200,7 +203,7 @@ impl ObjectStore {
             hash: location
                 .parts()
                 .nth(1)
-                .and_then(|own| AttachmentHash::from_hex(own.as_ref()).ok()),
+                .and_then(|item| AttachmentHash::from_hex(item.as_ref()).ok()),
             age: SystemTime::from(last_modified).elapsed().unwrap_or_default(),
             path: location,
         };

@@ -77,9 +77,9 @@ impl Shard {
             ));
         }
         let mut columns = Vec::new();
-        for column in
-            BTreeSet::from_iter(catalogs.iter().flat_map(|own| own.attachment_columns.clone()))
-        {
+        for column in BTreeSet::from_iter(
+            catalogs.iter().flat_map(|catalog| catalog.attachment_columns.clone()),
+        ) {
             let sql =
                 "SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname::text = $2";
             let row = client.query_opt(sql, &[&column.table.to_sql(), &&*column.name]).await?;

@@ -145,7 +145,9 @@ impl Storage {
     pub async fn read_chunk(&self, file: StoredFile, index: u32) -> Result<Bytes> {
         match file.location {
             Location::Objects(area) => self.get_objects().read_chunk(area, file, index).await,
-            Location::Database(own) => self.databases[own].read_chunk(file.hash, index).await,
+            Location::Database(database) => {
+                self.databases[database].read_chunk(file.hash, index).await
+            }
         }
     }
 

@@ -50,8 +50,9 @@ pub(crate) fn reinstates_query(previous: &[Arc<Catalog>], catalogs: &[Arc<Catalo
     let Some((old, new)) = previous.last().zip(catalogs.last()) else { return false };
     new.queries.iter().map(|plan| plan.get_definition_name()).any(|name| {
         let arguments = list_arguments(new, name);
-        let has_query =
-            |own: &Arc<Catalog>| own.has_query(name) && list_arguments(own, name) == arguments;
+        let has_query = |catalog: &Arc<Catalog>| {
+            catalog.has_query(name) && list_arguments(catalog, name) == arguments
+        };
         !has_query(old) && previous.iter().any(has_query)
     })
 }
@@ -104,8 +105,8 @@ impl Node {
     /// Replaces the catalogs that this node does not know, once it has read every earlier deployment.
     pub async fn replace_unknown_catalogs(&self) -> Result<(), ServerError> {
         let mut sessions = self.sessions.list_sessions();
-        sessions.retain(|own| {
-            lock(&own.catalog_delivery.state).as_ref().is_some_and(|own| own.is_unknown)
+        sessions.retain(|session| {
+            lock(&session.catalog_delivery.state).as_ref().is_some_and(|item| item.is_unknown)
         });
         if sessions.is_empty() {
             return Ok(());
@@ -119,7 +120,7 @@ impl Node {
             for session in sessions {
                 lock(&session.catalog_delivery.state)
                     .iter_mut()
-                    .for_each(|own| own.is_unknown = false);
+                    .for_each(|item| item.is_unknown = false);
                 self.deliver_catalog(&session);
             }
         }

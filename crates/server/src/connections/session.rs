@@ -134,7 +134,9 @@ impl Session {
 
     /// Whether the device had the mutation when it connected.
     pub fn is_backlog(&self, stream_id: StreamId, sequence: u64) -> bool {
-        self.streams.iter().any(|own| own.stream_id == stream_id && sequence <= own.last_sequence)
+        self.streams
+            .iter()
+            .any(|stream| stream.stream_id == stream_id && sequence <= stream.last_sequence)
     }
 
     /// Never blocks. A device that lets its outbox fill is disconnected, and it gets no message

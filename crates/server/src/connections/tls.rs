@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use muster_transport::{EarlyDataGate, NodeTls, ReplayRegister};
+use muster_transport::{EarlyDataFilter, NodeTls, ReplayRegister};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
@@ -30,7 +30,7 @@ pub(crate) struct TlsIdentity {
 
 impl TlsIdentity {
     pub fn create_node_tls(self, register: Arc<ReplayRegister>) -> Arc<NodeTls> {
-        NodeTls::new(self.config, EarlyDataGate::new(self.key.secret_der(), register)).into()
+        NodeTls::new(self.config, EarlyDataFilter::new(self.key.secret_der(), register)).into()
     }
 }
 

@@ -81,7 +81,7 @@ pub(crate) async fn accept_native(
     metrics: &Metrics,
 ) -> io::Result<(Reader, Writer)> {
     let mut bytes = Vec::new();
-    append_frame(&tls.gate.issue_ticket().encode(), &mut bytes);
+    append_frame(&tls.early_data_filter.issue_ticket().encode(), &mut bytes);
     socket.write_all(&bytes).await?;
     socket.flush().await?;
     let (source, sink) = tokio::io::split(socket);

@@ -105,9 +105,14 @@ pub async fn retire_catalog(
     }
     let is_recent = |age_s: i64| age_s.max(0).unsigned_abs() < unused_for.as_secs();
     let (catalog, newer) = (&catalogs[index], &catalogs[index + 1..]);
-    let own = catalog.definitions.iter().filter(|own| !own.is_shared && !own.is_retired);
-    let used: Vec<&str> =
-        own.filter(|own| own.unused_for_s.is_some_and(is_recent)).map(|own| &*own.name).collect();
+    let definition = catalog
+        .definitions
+        .iter()
+        .filter(|definition| !definition.is_shared && !definition.is_retired);
+    let used: Vec<&str> = definition
+        .filter(|item| item.unused_for_s.is_some_and(is_recent))
+        .map(|item| &*item.name)
+        .collect();
     if !used.is_empty() {
         return refuse(format!("devices have recently used {}", used.join(", ")));
     }

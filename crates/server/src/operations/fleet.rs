@@ -64,7 +64,8 @@ pub async fn list_devices(
 ) -> Result<FleetReport, ServerError> {
     let asked_at: SystemTime = client.query_one("SELECT now()", &[]).await?.get(0);
     let replies = ask_nodes::<()>(client, &Request::RecordDevices, RECORDING_TIMEOUT).await?;
-    let node_errors = replies.into_iter().filter_map(|own| Some((own.url, own.result.err()?)));
+    let node_errors =
+        replies.into_iter().filter_map(|reply| Some((reply.url, reply.result.err()?)));
     let rows = client.query(DEVICES_SQL, &[&asked_at, &subject, &shard_key]).await?;
     let devices = rows.iter().map(|row| row.try_get(0).map(|Json(device)| device));
     Ok(FleetReport {

@@ -49,9 +49,10 @@ pub async fn list_revocations(client: &Client) -> Result<Vec<RevocationEntry>, S
     let mut names = BTreeMap::new();
     for catalog in list_catalogs(client).await? {
         let definitions = catalog.definitions.into_iter();
-        let retired =
-            definitions.filter(|own| own.is_retired || catalog.is_retired && !own.is_shared);
-        names.extend(retired.map(|own| (own.id, own.name.to_string())));
+        let retired = definitions.filter(|definition| {
+            definition.is_retired || catalog.is_retired && !definition.is_shared
+        });
+        names.extend(retired.map(|retired| (retired.id, retired.name.to_string())));
     }
     let retirements = names.into_iter().map(|(retired_definition, name)| Retirement {
         retired_definition,
@@ -121,18 +122,18 @@ pub async fn declare_restore(
     let (mut subjects, mut device_ids, mut retirements) = (Vec::new(), Vec::new(), Vec::new());
     for entry in revocations {
         match entry {
-            RevocationEntry::Revocation(own) => {
-                subjects.push(&own.subject);
-                device_ids.push(own.device_id);
+            RevocationEntry::Revocation(revocation) => {
+                subjects.push(&revocation.subject);
+                device_ids.push(revocation.device_id);
             }
-            RevocationEntry::Retirement(own) => retirements.push(own),
+            RevocationEntry::Retirement(retirement) => retirements.push(retirement),
         }
     }
     let catalogs = if retirements.is_empty() { Vec::new() } else { list_catalogs(client).await? };
     // An operator who does not deploy the lost catalogs again has gone back to the backup's.
     if let Some(newest) = catalogs.last() {
         retirements.retain(|entry| {
-            newest.definitions.iter().all(|own| own.id != entry.retired_definition)
+            newest.definitions.iter().all(|definition| definition.id != entry.retired_definition)
         });
     }
     let sql = "SELECT subject, device_id FROM muster.revocations
@@ -159,8 +160,10 @@ pub async fn declare_restore(
     let mut undone_retirements = Vec::new();
     for retirement in retirements {
         let id = &retirement.retired_definition;
-        let holders = catalogs.iter().filter(|own| own.definitions.iter().any(|own| own.id == *id));
-        let catalog_ids = Vec::from_iter(holders.map(|own| &own.id));
+        let holders = catalogs
+            .iter()
+            .filter(|catalog| catalog.definitions.iter().any(|definition| definition.id == *id));
+        let catalog_ids = Vec::from_iter(holders.map(|holder| &holder.id));
         // A deployment after the backup's last mark only repeats a lost one. So does each one
         // if the backup is older than the file's last deployment.
         let sql = "INSERT INTO muster.definitions (id, is_checked, decision)

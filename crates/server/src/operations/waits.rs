@@ -87,7 +87,7 @@ pub(crate) async fn record_wait(
     match node.control.query(sql, &parameters).await {
         Ok(_) => lock(&session.blocked_write)
             .iter_mut()
-            .for_each(|own| own.recorded_at = Some(Instant::now())),
+            .for_each(|item| item.recorded_at = Some(Instant::now())),
         Err(error) => tracing::warn!(%error, "cannot record a waiting write"),
     }
 }

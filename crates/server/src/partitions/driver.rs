@@ -125,7 +125,7 @@ impl Driver<'_> {
             let _step = watchdog.start_step();
             watchdog.start_backlog();
             let has_backlog = self.handle_stream_events(step_started_at + STREAM_TIME_SLICE);
-            take_batch(completion, &mut completions).for_each(|own| self.handle_completion(own));
+            take_batch(completion, &mut completions).for_each(|item| self.handle_completion(item));
             if !has_backlog {
                 watchdog.end_backlog();
             }
@@ -142,7 +142,7 @@ impl Driver<'_> {
                 self.publish_statistics();
                 self.statements.retain(|id, _| match *id {
                     StatementId::Fetch(id) => self.engine.get_fetch_owner(id).is_some(),
-                    StatementId::Evaluation(id) => self.engine.get_evaluation_lane(id).is_some(),
+                    StatementId::Evaluation(id) => self.engine.get_evaluation_class(id).is_some(),
                 });
                 statistics_at = step_started_at + STATISTICS_INTERVAL;
             }
@@ -162,9 +162,9 @@ impl Driver<'_> {
     }
 
     fn publish_statistics(&mut self) {
-        let own = self.engine.get_statistics();
+        let own_statistics = self.engine.get_statistics();
         let mut statistics = lock(&self.context.statistics);
-        statistics[self.index] = own;
+        statistics[self.index] = own_statistics;
         let mut others = statistics.clone();
         others.swap_remove(self.index);
         self.engine.share_memory(&others);
@@ -296,9 +296,14 @@ impl Driver<'_> {
             }
             Output::Evaluate(request) => {
                 let (id, database) = (request.id, database.clone());
-                let Some((lane, owner)) = self.engine.get_evaluation_lane(id) else { return };
+                let Some((scheduling_class, owner)) = self.engine.get_evaluation_class(id) else {
+                    return;
+                };
                 let task = self.spawn_task(async move {
-                    Completion::Values(id, database.evaluate_for_owner(request, lane, &owner).await)
+                    Completion::Values(
+                        id,
+                        database.evaluate_for_owner(request, scheduling_class, &owner).await,
+                    )
                 });
                 self.statements.insert(StatementId::Evaluation(id), AbortOnDropHandle::new(task));
             }

@@ -75,13 +75,13 @@ struct Context {
 
 impl Context {
     fn get_statistics(&self) -> Statistics {
-        lock(&self.statistics).iter().fold(Statistics::default(), |sum, own| Statistics {
-            view_count: sum.view_count + own.view_count,
-            session_count: sum.session_count + own.session_count,
-            memory_bytes: sum.memory_bytes + own.memory_bytes,
-            subscribed_bytes: sum.subscribed_bytes + own.subscribed_bytes,
-            pending_fetch_count: sum.pending_fetch_count + own.pending_fetch_count,
-            position: sum.position.or(own.position),
+        lock(&self.statistics).iter().fold(Statistics::default(), |sum, item| Statistics {
+            view_count: sum.view_count + item.view_count,
+            session_count: sum.session_count + item.session_count,
+            memory_bytes: sum.memory_bytes + item.memory_bytes,
+            subscribed_bytes: sum.subscribed_bytes + item.subscribed_bytes,
+            pending_fetch_count: sum.pending_fetch_count + item.pending_fetch_count,
+            position: sum.position.or(item.position),
         })
     }
 }
@@ -195,7 +195,7 @@ impl Partitions {
         let statistics = lock(&self.context.statistics).clone();
         let pairs = Vec::from_iter(self.iter().zip(statistics));
         let (partition, own) =
-            pairs.choose_weighted(&mut rand::rng(), |(_, own)| own.view_count).ok()?;
+            pairs.choose_weighted(&mut rand::rng(), |(_, item)| item.view_count).ok()?;
         Some((partition, rand::random_range(0..own.view_count)))
     }
 

@@ -1,11 +1,11 @@
 //! Assigns placement keys to nodes: rendezvous hashing with bounded load.
 //!
-//! The result depends only on the census and the nodes' URLs, so every node computes the same one.
+//! The result depends only on the table of group sizes and the nodes' URLs, so every node computes the same one.
 
 use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::census::Census;
+use super::group_sizes::GroupSizes;
 
 /// A node is first for at most this multiple of an even share of the devices.
 const FIRST_LOAD_FACTOR: f64 = 1.05;
@@ -37,15 +37,17 @@ pub(super) struct Assignment {
 
 impl Assignment {
     /// `urls` is sorted.
-    pub fn new(urls: Vec<String>, census: &Census) -> Self {
+    pub fn new(urls: Vec<String>, group_sizes: &GroupSizes) -> Self {
         let mut shares = HashMap::<u64, Vec<_>>::default();
-        let keys =
-            census.device_counts.iter().map(|(&key, &count)| Share { key, device_count: count });
+        let keys = group_sizes
+            .device_counts
+            .iter()
+            .map(|(&key, &count)| Share { key, device_count: count });
         let firsts = distribute_shares(keys.collect(), &urls, None, FIRST_LOAD_FACTOR);
-        for (first, own) in firsts.into_iter().enumerate() {
-            let seconds = distribute_shares(own, &urls, Some(first), SECOND_LOAD_FACTOR);
-            for (second, own) in seconds.into_iter().enumerate() {
-                for Share { key, device_count } in own {
+        for (first, element) in firsts.into_iter().enumerate() {
+            let seconds = distribute_shares(element, &urls, Some(first), SECOND_LOAD_FACTOR);
+            for (second, item) in seconds.into_iter().enumerate() {
+                for Share { key, device_count } in item {
                     shares.entry(key).or_default().push(([first, second], device_count));
                 }
             }
@@ -125,8 +127,9 @@ mod tests {
     fn place_fleet(fleet: &[Profile], node_count: usize) -> Vec<[usize; 2]> {
         let claim = Some(create_group("depot", 0).claim);
         let get_key = |profile: &Profile| profile.find_key(claim).unwrap();
-        let census = Census::new(claim, fleet.iter().map(|profile| (get_key(profile), 1)));
-        let assignment = Assignment::new((0..node_count).map(|n| n.to_string()).collect(), &census);
+        let group_sizes = GroupSizes::new(claim, fleet.iter().map(|profile| (get_key(profile), 1)));
+        let assignment =
+            Assignment::new((0..node_count).map(|n| n.to_string()).collect(), &group_sizes);
         let place_device = |profile| {
             let mut urls = assignment.rank_urls(get_key(profile), profile.subject_hash);
             std::array::from_fn(|_| urls.next().unwrap().parse().unwrap())

@@ -99,7 +99,7 @@ impl Directory {
 
     /// Whether this node has served the subject or prefetched its views.
     pub fn has_partition(&self, profile: &Profile) -> bool {
-        self.subjects.get(&profile.subject_hash).is_some_and(|own| own.assignment.is_some())
+        self.subjects.get(&profile.subject_hash).is_some_and(|subject| subject.assignment.is_some())
     }
 
     /// A subject keeps its partition, because its views are there.
@@ -140,7 +140,8 @@ impl Directory {
     }
 
     pub fn remove_expired_subjects(&mut self, now: Instant) {
-        let expired = self.subjects.extract_if(|_, own| own.seen_at + SUBJECT_RETENTION <= now);
+        let expired =
+            self.subjects.extract_if(|_, subject| subject.seen_at + SUBJECT_RETENTION <= now);
         for (_, subject) in Vec::from_iter(expired) {
             self.subtract_subject(subject);
         }
@@ -154,7 +155,8 @@ impl Directory {
             let state = self.groups.entry(group).or_default();
             let counts = self.claims.entry(group.claim).or_default();
             state.partitions.retain_mut(|(partition, count)| {
-                *count -= usize::from(assignment.is_some_and(|(own, _)| own == *partition));
+                *count -=
+                    usize::from(assignment.is_some_and(|(candidate, _)| candidate == *partition));
                 *count > 0
             });
             state.subject_count -= 1;

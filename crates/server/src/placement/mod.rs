@@ -2,8 +2,8 @@
 //! serves any of its devices correctly.
 
 mod assignment;
-mod census;
 mod directory;
+mod group_sizes;
 mod load;
 mod profile;
 mod router;
@@ -13,8 +13,8 @@ pub(crate) mod warm_views;
 use std::time::Instant;
 
 pub(crate) use assignment::rank_nodes;
-pub(crate) use census::exchange_censuses;
 pub(crate) use directory::{Directory, Role};
+pub(crate) use group_sizes::exchange_censuses;
 pub(crate) use load::LoadMonitor;
 use muster_protocol::{DeviceId, ErrorCode};
 pub(crate) use profile::Profile;

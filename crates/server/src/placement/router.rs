@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use muster_protocol::DeviceId;
 
 use super::assignment::Assignment;
-use super::census::Census;
+use super::group_sizes::GroupSizes;
 use super::profile::Profile;
 
 const URL_COUNT_MAX: usize = 3;
@@ -19,7 +19,7 @@ const REDIRECTED_COUNT_MAX: usize = 100_000;
 /// After a restart of all nodes, the devices return within this time, each to the first node that answers.
 const START_DURATION: Duration = Duration::from_secs(10);
 
-/// What a node has concluded from the subjects that it has seen. The census overrides it.
+/// What a node has concluded from the subjects that it has seen. The table of group sizes overrides it.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Estimate {
     pub claim: Option<u64>,
@@ -52,7 +52,7 @@ pub(crate) struct Router {
     members: BTreeMap<String, Instant>,
     ready_urls: Vec<String>,
     estimate: Estimate,
-    census: Census,
+    group_sizes: GroupSizes,
     assignment: Assignment,
     redirected_at: HashMap<DeviceId, Instant>,
     /// Changes whenever a route may have.
@@ -66,8 +66,8 @@ impl Router {
             members: BTreeMap::new(),
             ready_urls: Vec::new(),
             estimate: Estimate::default(),
-            census: Census::default(),
-            assignment: Assignment::new(vec![own_url.clone()], &Census::default()),
+            group_sizes: GroupSizes::default(),
+            assignment: Assignment::new(vec![own_url.clone()], &GroupSizes::default()),
             redirected_at: HashMap::default(),
             version: 0,
             own_url,
@@ -95,31 +95,33 @@ impl Router {
         self.version += u64::from(std::mem::replace(&mut self.estimate, estimate) != estimate);
     }
 
-    pub fn get_census(&self) -> &Census {
-        &self.census
+    pub fn get_group_sizes(&self) -> &GroupSizes {
+        &self.group_sizes
     }
 
-    pub fn set_census(&mut self, census: Census) {
-        if census != self.census {
-            self.census = census;
+    pub fn set_group_sizes(&mut self, group_sizes: GroupSizes) {
+        if group_sizes != self.group_sizes {
+            self.group_sizes = group_sizes;
             self.assign_keys(self.assignment.urls.clone());
         }
     }
 
     fn assign_keys(&mut self, urls: Vec<String>) {
-        self.assignment = Assignment::new(urls, &self.census);
+        self.assignment = Assignment::new(urls, &self.group_sizes);
         self.version += 1;
     }
 
     /// The device's group under the placement claim, or else its subject.
     pub fn get_key(&self, profile: &Profile) -> u64 {
-        profile.find_key(self.census.claim.or(self.estimate.claim)).unwrap_or(profile.subject_hash)
+        profile
+            .find_key(self.group_sizes.claim.or(self.estimate.claim))
+            .unwrap_or(profile.subject_hash)
     }
 
     pub fn get_route(&self, profile: &Profile) -> Route {
         let ranking = self.assignment.rank_urls(self.get_key(profile), profile.subject_hash);
         let mut urls: Vec<&String> = ranking.collect();
-        if self.census.claim.is_none() && !self.estimate.is_reliable {
+        if self.group_sizes.claim.is_none() && !self.estimate.is_reliable {
             urls.sort_by_key(|url| **url != self.own_url);
         }
         let holder_urls = urls.iter().take(2).map(|&url| url.clone()).collect();
@@ -158,7 +160,7 @@ mod tests {
         let mut router = Router::new(own_url.to_owned(), now);
         router.set_ready_urls(["a", "b", "c"].map(String::from).into(), now);
         let keys = (0..30).map(|depot| (create_group("depot", depot).key, 50));
-        router.set_census(Census::new(Some(create_group("depot", 0).claim), keys));
+        router.set_group_sizes(GroupSizes::new(Some(create_group("depot", 0).claim), keys));
         router
     }
 

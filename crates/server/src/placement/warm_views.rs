@@ -103,7 +103,8 @@ impl HintExchange {
         sessions.sort_unstable_by_key(|session| session.partition_index);
         let by_partition =
             sessions.chunk_by(|left, right| left.partition_index == right.partition_index);
-        for sessions in Vec::from_iter(by_partition.flat_map(|own| own.chunks(WRITE_BATCH_SIZE))) {
+        for sessions in Vec::from_iter(by_partition.flat_map(|item| item.chunks(WRITE_BATCH_SIZE)))
+        {
             self.write_hints(sessions).await?;
         }
         let started_at = Instant::now();
@@ -142,7 +143,7 @@ impl HintExchange {
     /// concurrent subscription causes another hint.
     async fn write_hints(&self, sessions: &[Arc<Session>]) -> Result<(), ServerError> {
         let mark_sessions =
-            |time| sessions.iter().for_each(|own| lock(&own.hint).written_at = time);
+            |time| sessions.iter().for_each(|session| lock(&session.hint).written_at = time);
         mark_sessions(Some(Instant::now()));
         self.insert_hints(sessions).await.inspect_err(|_| mark_sessions(None))
     }

@@ -65,8 +65,9 @@ impl Revocations {
     pub fn check_device(&self, subject: &str, device_id: DeviceId) -> Result<(), WireError> {
         let revocations = self.0.get(subject).into_iter().flatten();
         let id = Uuid::from_bytes(device_id.0);
-        let matching = revocations.filter(|own| own.device_id.is_none_or(|own_id| own_id == id));
-        match matching.map(|own| own.state).max() {
+        let matching =
+            revocations.filter(|revocation| revocation.device_id.is_none_or(|own_id| own_id == id));
+        match matching.map(|matching| matching.state).max() {
             None | Some(State::Undone) => Ok(()),
             Some(State::Restored) => Err(create_error(
                 ErrorCode::Unavailable,
@@ -86,33 +87,38 @@ impl Revocations {
         let Json::<HashMap<i64, i64>>(epoch_ends_us) = state.try_get(2)?;
         let Json::<Vec<(String, Option<Uuid>, i64)>>(rows) = state.try_get(3)?;
         let mut revocations = self.clone();
-        for own in revocations.0.values_mut().flatten() {
+        for candidate in revocations.0.values_mut().flatten() {
             // If the database's history reaches past a revocation that it lacks, an operator undid that.
-            let known_until_us = epoch_ends_us.get(&own.epoch).copied().max(declared_at_us);
-            let is_lost = own.epoch != epoch && known_until_us < Some(own.revoked_at_us);
-            if own.state != State::Active || !is_lost {
-                own.state = State::Undone;
+            let known_until_us = epoch_ends_us.get(&candidate.epoch).copied().max(declared_at_us);
+            let is_lost =
+                candidate.epoch != epoch && known_until_us < Some(candidate.revoked_at_us);
+            if candidate.state != State::Active || !is_lost {
+                candidate.state = State::Undone;
             }
         }
         for (subject, device_id, revoked_at_us) in rows {
-            let has_device = |own: &Revocation| own.device_id == device_id;
-            let previous = self.0.get(&subject).into_iter().flatten().find(|own| has_device(own));
+            let has_device = |revocation: &Revocation| revocation.device_id == device_id;
+            let previous = self.0.get(&subject).into_iter().flatten().find(|item| has_device(item));
             let revocation = match previous {
-                Some(&own) if own.state != State::Active && revoked_at_us <= own.revoked_at_us => {
-                    Revocation { state: State::Restored, ..own }
+                Some(&previous)
+                    if previous.state != State::Active
+                        && revoked_at_us <= previous.revoked_at_us =>
+                {
+                    Revocation { state: State::Restored, ..previous }
                 }
                 _ => Revocation { device_id, revoked_at_us, epoch, state: State::Active },
             };
             let devices = revocations.0.entry(subject).or_default();
-            match devices.iter_mut().find(|own| has_device(own)) {
-                Some(own) => *own = revocation,
+            match devices.iter_mut().find(|device| has_device(device)) {
+                Some(device) => *device = revocation,
                 None => devices.push(revocation),
             }
         }
         let lost = Vec::from_iter(revocations.0.iter().flat_map(|(subject, devices)| {
-            let lost =
-                devices.iter().filter(|own| own.state == State::Active && own.epoch != epoch);
-            lost.map(move |own| (subject, own.device_id, own.revoked_at_us))
+            let lost = devices
+                .iter()
+                .filter(|device| device.state == State::Active && device.epoch != epoch);
+            lost.map(move |lost| (subject, lost.device_id, lost.revoked_at_us))
         }));
         if !lost.is_empty() {
             control.query(SHARING_SQL, &[(&Json(lost), Type::JSONB)]).await?;

@@ -108,9 +108,9 @@ impl Sets {
         request: &LoadRequest,
     ) -> Result<Option<(LoadedSet, &'static str)>, SetError> {
         let own_anchor = request.anchor.clone();
-        let anchor = match own_anchor
-            .filter(|own| own.xid_horizon > 0 && loader.has_state(own.version.digest))
-        {
+        let anchor = match own_anchor.filter(|own_anchor| {
+            own_anchor.xid_horizon > 0 && loader.has_state(own_anchor.version.digest)
+        }) {
             Some(anchor) => anchor,
             None => match self.restore_snapshot(loader, request)? {
                 Some(anchor) if is_in_stream(&anchor, request) => {

@@ -18,7 +18,7 @@ use muster_plan::QualifiedName;
 use muster_postgres::{Database, SemaphoreMap};
 use muster_protocol::Digest;
 use muster_sets::{SetStore, SetTracker, StoreOptions};
-use muster_stream::{Lane, SetCommand, SetId, SetReport};
+use muster_stream::{SchedulingClass, SetCommand, SetId, SetReport};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -108,7 +108,7 @@ impl Sets {
             report_senders: Mutex::default(),
             load_permits: Semaphore::new(LOAD_COUNT_MAX),
             table_load_permits: SemaphoreMap::new(LOAD_COUNT_MAX / 2),
-            table_scan_permits: SemaphoreMap::new(Lane::get_owner_count_max(
+            table_scan_permits: SemaphoreMap::new(SchedulingClass::get_owner_count_max(
                 config.limits.set_build_count,
             )),
             download_permit: Semaphore::new(1),

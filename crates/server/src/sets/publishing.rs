@@ -139,7 +139,7 @@ impl Publisher {
         let scanned_ids = Vec::from_iter(ids.iter().copied().filter(is_scanned));
         let claims =
             self.sets.database.get_sets().claim_snapshots(epoch, &ids, &scanned_ids).await?;
-        self.publications.retain(|id, own| own.is_none() || claims.byte_counts.contains_key(id));
+        self.publications.retain(|id, item| item.is_none() || claims.byte_counts.contains_key(id));
         for id in scanned_ids {
             lock(&self.sets.scanned_sets).remove(&ready[&id].0);
             self.publications
@@ -179,7 +179,7 @@ impl Publisher {
         let Claims { byte_counts, mut total_byte_count } = claims;
         let mut claimed = Vec::from_iter(byte_counts);
         claimed.sort_by_key(|(id, _)| {
-            self.publications.get(id).and_then(|own| own.as_ref()?.saved_at)
+            self.publications.get(id).and_then(|publication| publication.as_ref()?.saved_at)
         });
         for (id, saved_size) in claimed {
             let slot = self.publications.entry(id).or_insert_with(|| Some(Publication::default()));

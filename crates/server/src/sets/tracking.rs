@@ -176,10 +176,10 @@ fn handle_outputs(
                 sets.runtime.spawn(sets.clone().copy_set(query, entries));
             }
             TrackerOutput::TakeSnapshot => {
-                let own = sets.clone();
+                let own_sets = sets.clone();
                 sets.runtime.spawn(async move {
-                    let bounds = own.database.get_sets().take_snapshot().await.ok();
-                    own.update_tracker(|tracker| tracker.handle_snapshot(bounds));
+                    let bounds = own_sets.database.get_sets().take_snapshot().await.ok();
+                    own_sets.update_tracker(|tracker| tracker.handle_snapshot(bounds));
                 });
             }
             TrackerOutput::Heartbeat => sets.database.request_heartbeat(),

@@ -161,8 +161,11 @@ pub async fn list_shard_keys(urls: &[String]) -> Result<Vec<ShardKey>, ServerErr
         }
         for row in client.query("SELECT shard_key, state FROM muster.key_moves", &[]).await? {
             let (key, move_state) = (row.get(0), row.get(1));
-            match keys.iter_mut().find(|own| own.key == key && own.shard_index == shard_index) {
-                Some(own) => own.move_state = move_state,
+            match keys
+                .iter_mut()
+                .find(|candidate| candidate.key == key && candidate.shard_index == shard_index)
+            {
+                Some(key) => key.move_state = move_state,
                 None => keys.push(ShardKey {
                     key,
                     shard_index,
@@ -237,7 +240,9 @@ pub(super) async fn read_generations(
     key: &str,
 ) -> Result<Vec<i64>, ServerError> {
     try_join_all(
-        clients.iter().map(async |own| Ok(own.query_one(GENERATION_SQL, &[&key]).await?.get(0))),
+        clients
+            .iter()
+            .map(async |client| Ok(client.query_one(GENERATION_SQL, &[&key]).await?.get(0))),
     )
     .await
 }

@@ -142,7 +142,7 @@ impl Table {
 
     fn find_column(&self, quoted_name: &str) -> Result<String, ServerError> {
         let column = self.columns.iter().find(|column| column.name == quoted_name);
-        column.map(|own| own.name.clone()).ok_or_else(|| {
+        column.map(|column| column.name.clone()).ok_or_else(|| {
             create_layout_error(format!("{} has no column {quoted_name}", self.name))
         })
     }
@@ -151,9 +151,9 @@ impl Table {
     fn find_reference(&self, column: &str) -> Result<ForeignKey, ServerError> {
         let references = self.foreign_keys.iter();
         let mut references = Vec::from_iter(
-            references.filter(|own| own.columns.iter().any(|pair| pair.0 == column)),
+            references.filter(|reference| reference.columns.iter().any(|pair| pair.0 == column)),
         );
-        references.sort_by_key(|own| own.columns.len());
+        references.sort_by_key(|reference| reference.columns.len());
         let problem = match references[..] {
             [] => "no validated foreign key",
             [first, second, ..] if first.columns.len() == second.columns.len() => {
@@ -214,13 +214,13 @@ impl Layout {
         }
         let is_undeclared = |table: &&Table| table.key_path.is_none() && !table.is_shared;
         let mut undeclared_names =
-            Vec::from_iter(tables.values().filter(is_undeclared).map(|own| own.name.as_str()));
+            Vec::from_iter(tables.values().filter(is_undeclared).map(|table| table.name.as_str()));
         for name in &declarations.ignored {
             let name = resolve_names(name, "").await?.0;
             if tables.get(&name).is_some_and(|table| !is_undeclared(&table)) {
                 return Err(create_layout_error(format!("{name} is declared twice")));
             }
-            undeclared_names.retain(|own| *own != name);
+            undeclared_names.retain(|undeclared_name| *undeclared_name != name);
         }
         if is_complete && !undeclared_names.is_empty() {
             return Err(create_layout_error(format!(
@@ -249,7 +249,7 @@ impl Layout {
         match (&table.key_path, self.find_parent(table)) {
             (Some(KeyPath::Column(name)), _) => format!("{alias}.{name}"),
             (Some(KeyPath::Reference(reference)), Some(parent)) => {
-                let index = self.tables.iter().position(|own| own.name == parent.name);
+                let index = self.tables.iter().position(|table| table.name == parent.name);
                 let parent_alias = format!("parent_{}", index.unwrap_or_default());
                 format!(
                     "(SELECT {} FROM {} AS {parent_alias} WHERE {})",
@@ -273,9 +273,9 @@ fn sort_tables(tables: &BTreeMap<String, Table>) -> Result<Vec<Table>, ServerErr
     for table in tables.values() {
         let (mut ancestor, mut depth) = (table, 0);
         while let Some(name) = ancestor.get_parent_name() {
-            let parent = tables.get(name).filter(|own| own.key_path.is_some());
-            let parent =
-                parent.filter(|own| depth < tables.len() && (own.is_shared || !ancestor.is_shared));
+            let parent = tables.get(name).filter(|table| table.key_path.is_some());
+            let parent = parent
+                .filter(|parent| depth < tables.len() && (parent.is_shared || !ancestor.is_shared));
             ancestor = parent.ok_or_else(|| {
                 create_layout_error(format!("{} does not reach the key through {name}", table.name))
             })?;

@@ -179,7 +179,8 @@ impl Shards {
                     }
                 }
                 let is_switching = state.is_move_target
-                    || lock(&self.fenced_at).is_some_and(|own| own.elapsed() < SWITCH_DURATION_MAX);
+                    || lock(&self.fenced_at)
+                        .is_some_and(|item| item.elapsed() < SWITCH_DURATION_MAX);
                 let interval = if is_switching { MOVE_POLL_INTERVAL } else { POLL_INTERVAL };
                 let _ = tokio::time::timeout(interval, fence).await;
             }
@@ -227,7 +228,7 @@ impl Shards {
         state
             .keys
             .get(key)
-            .is_some_and(|own| !own.is_fenced && Some(own.generation) >= generation_max)
+            .is_some_and(|key| !key.is_fenced && Some(key.generation) >= generation_max)
     }
 
     /// Whether another shard has signed `receipt`.
@@ -250,7 +251,8 @@ impl Shards {
         let has_epoch = |shard: &Shard| shard.state.load().epochs.contains(&epoch.cast_signed());
         let is_restored = self.own.state.load().restored_at_us.is_some();
         let is_unknown = |shard: &Shard| !is_restored && shard.state.load().database_id.is_none();
-        !has_epoch(&self.own) && self.others.iter().any(|own| has_epoch(own) || is_unknown(own))
+        !has_epoch(&self.own)
+            && self.others.iter().any(|other| has_epoch(other) || is_unknown(other))
     }
 
     pub fn has_other_restore_after(&self, time_us: i64) -> bool {

@@ -85,7 +85,7 @@ impl Shards {
         let (token, device_id) = (session.token.load_full(), Uuid::from_bytes(session.device_id.0));
         let key = session.shard_key.as_deref().unwrap_or_default();
         let ownership = self.read_ownership(&token.subject, device_id, key).await;
-        ownership.is_ok_and(|own| own.ballot.is_none())
+        ownership.is_ok_and(|ownership| ownership.ballot.is_none())
     }
 
     pub(super) async fn take_ownership(
@@ -128,12 +128,15 @@ impl Shards {
         let Some(ballot) = ownership.ballot else { return false };
         let mut epoch = self.takeovers_epoch.lock().await;
         if *epoch != ownership.epoch {
-            let shards = self.others.iter().filter(|own| own.is_reachable.load(Ordering::Relaxed));
+            let shards =
+                self.others.iter().filter(|other| other.is_reachable.load(Ordering::Relaxed));
             join_all(shards.map(|shard| timeout(OTHER_SHARD_TIMEOUT, self.read_takeovers(shard))))
                 .await;
             *epoch = ownership.epoch;
         }
-        lock(&self.takeovers).get(&(subject.to_owned(), device_id)).is_none_or(|&own| own <= ballot)
+        lock(&self.takeovers)
+            .get(&(subject.to_owned(), device_id))
+            .is_none_or(|&item| item <= ballot)
     }
 
     /// Adds the devices that `shard` has taken from this one since the last call.

@@ -51,7 +51,7 @@ impl TakeoverQueue {
     fn take_batch(&self) -> Vec<Request> {
         let [without_mutations, with_mutations] = &mut *lock(&self.requests);
         let waiting =
-            std::iter::from_fn(|| with_mutations.pop_front()).filter(|own| !own.1.is_closed());
+            std::iter::from_fn(|| with_mutations.pop_front()).filter(|item| !item.1.is_closed());
         let requests = waiting.chain(std::iter::from_fn(|| without_mutations.pop_front()));
         let mut batch = Vec::from_iter(requests.take(BATCH_DEVICE_COUNT_MAX));
         batch.sort_by(|left, right| left.0.cmp(&right.0));
@@ -94,7 +94,9 @@ impl Shards {
                 // The error may be that of one device.
                 Err(_) => {
                     join_all(
-                        takeovers.iter().map(async |own| Ok(self.run_ballots(&[own]).await?[0])),
+                        takeovers
+                            .iter()
+                            .map(async |takeover| Ok(self.run_ballots(&[takeover]).await?[0])),
                     )
                     .await
                 }
@@ -155,7 +157,7 @@ impl Shards {
         ballot: i64,
     ) -> Result<Vec<Option<i64>>, ServerError> {
         let (subjects, ids): (Vec<_>, Vec<_>) =
-            takeovers.iter().map(|own| (&*own.subject, own.device_id)).unzip();
+            takeovers.iter().map(|takeover| (&*takeover.subject, takeover.device_id)).unzip();
         let parameters = [
             (&subjects as _, Type::TEXT_ARRAY),
             (&ids as _, Type::UUID_ARRAY),

@@ -51,7 +51,7 @@ impl SetLoader {
     pub fn has_state(&self, digest: Digest) -> bool {
         self.stored
             .as_ref()
-            .is_some_and(|own| own.content.lock().find_readable_state(digest).is_some())
+            .is_some_and(|stored| stored.content.lock().find_readable_state(digest).is_some())
     }
 
     /// Replaces what the node has with a snapshot. [`SetStore::complete_download`] fetches its chunks.

@@ -95,8 +95,9 @@ impl Download {
 
     fn read_part(&self, part: &Part) -> Result<Bytes, SetError> {
         let previous = self.previous.lock().clone();
-        let local =
-            previous.and_then(|own| own.pack.read_chunks(own.chunks_by_part.get(&part.name)?).ok());
+        let local = previous.and_then(|previous| {
+            previous.pack.read_chunks(previous.chunks_by_part.get(&part.name)?).ok()
+        });
         local.map_or_else(|| read_blob(&*self.blobs, &part.name), Ok)
     }
 }

@@ -26,8 +26,9 @@ pub(crate) fn list_parts(index: &PackIndex) -> Vec<Part> {
         let is_boundary = size >= PART_SIZE_MIN
             && xxh3_64_with_seed(&chunk.last_key, FORMAT_VERSION) % PART_EXCESS_SIZE < length;
         if is_boundary || end == index.chunks.len() {
-            let checksums =
-                index.locations[start..end].iter().flat_map(|own| own.checksum.to_le_bytes());
+            let checksums = index.locations[start..end]
+                .iter()
+                .flat_map(|location| location.checksum.to_le_bytes());
             parts.push(Part {
                 name: create_blob_name(&Vec::from_iter(checksums)),
                 chunks: start..end,

@@ -64,7 +64,9 @@ impl SnapshotManifest {
 
     /// `None` if `bytes` are damaged or belong to another set.
     pub fn decode(bytes: &[u8], storage_id: [u8; 16]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().filter(|own: &Self| own.encode(storage_id) == bytes)
+        postcard::from_bytes(bytes)
+            .ok()
+            .filter(|candidate: &Self| candidate.encode(storage_id) == bytes)
     }
 }
 

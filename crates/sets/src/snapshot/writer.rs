@@ -85,7 +85,10 @@ impl SnapshotWriter {
         let files = SnapshotFiles {
             index: base.index_name.clone(),
             segments: self.segments.iter().map(|segment| segment.name.clone()).collect(),
-            byte_count: self.segments.iter().fold(base.byte_count, |sum, own| sum + own.byte_count),
+            byte_count: self
+                .segments
+                .iter()
+                .fold(base.byte_count, |sum, item| sum + item.byte_count),
         };
         let names = base.part_names.iter().chain(&files.segments).chain([&files.index]);
         self.used_names[1] = std::mem::replace(&mut self.used_names[0], names.cloned().collect());

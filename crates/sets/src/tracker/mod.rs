@@ -202,7 +202,7 @@ impl SetTracker {
     pub fn handle_load(&mut self, set: SetId, result: Result<LoadedSet, FetchError>) {
         self.running_loads.remove(&set);
         let loading =
-            self.loading.get_mut(&set).filter(|own| matches!(own.stage, LoadStage::Running));
+            self.loading.get_mut(&set).filter(|item| matches!(item.stage, LoadStage::Running));
         let epoch = self.history.as_ref().map(|history| history.position.epoch);
         match (loading, result) {
             (Some(loading), Ok(loaded)) if epoch == Some(loaded.anchor.position.epoch) => {
@@ -298,7 +298,7 @@ impl SetTracker {
                 continue;
             };
             let added =
-                writer.map(|own| set.add_transaction(SetTransaction::new(transaction, own)));
+                writer.map(|writer| set.add_transaction(SetTransaction::new(transaction, writer)));
             if added.is_none() || set.byte_count > size_max {
                 set = LoadingSet::new(transaction.position.lsn);
             }
@@ -355,7 +355,7 @@ impl SetTracker {
     }
 
     fn complete_loads(&mut self, lsn: u64) {
-        let mixed = self.loading.iter().filter(|(_, own)| own.has_base_ahead_of_snapshot());
+        let mixed = self.loading.iter().filter(|(_, item)| item.has_base_ahead_of_snapshot());
         Vec::from_iter(mixed.map(|(id, _)| id.clone())).iter().for_each(|id| self.lose_set(id));
         self.loading.retain(|id, loading| {
             let Some((set, records)) = loading.poll_ready(lsn, self.generation + 1) else {

@@ -146,7 +146,7 @@ impl Route {
     fn add_bulk_change(&self, bulk: &BulkChange, collected: &mut Collection) -> Option<()> {
         let mapping = bulk.relation.map_columns(&self.plan.sources[0].table).ok()?;
         if bulk.summary.may_change(mapping.iter().copied()) {
-            let columns = Vec::from_iter(self.equalities.iter().map(|(own, _)| mapping[*own]));
+            let columns = Vec::from_iter(self.equalities.iter().map(|(item, _)| mapping[*item]));
             let keys = self.sets.iter().filter(|(key, _)| bulk.summary.may_have_key(&columns, key));
             let sets = keys.flat_map(|(_, sets)| sets);
             collected.changes.extend(sets.map(|set| (set.id.clone(), None)));
@@ -171,7 +171,7 @@ impl Collection {
         mapping: &[usize],
         images: [Option<&[Value]>; 2],
     ) -> bool {
-        let values = images.iter().flatten().flat_map(|row| mapping.iter().map(|&own| &row[own]));
+        let values = images.iter().flatten().flat_map(|row| mapping.iter().map(|&item| &row[item]));
         let weight = 1 + values.map(Value::estimate_size).sum::<usize>() / TEST_BYTE_COUNT;
         self.test_count += (sets.len() - 1) * weight;
         let is_affordable = sets.len() == 1 || self.test_count <= TEST_COUNT_MAX;

@@ -51,8 +51,10 @@ impl LoadingSet {
 
     /// Returns the added memory.
     pub fn add_transaction(&mut self, transaction: SetTransaction) -> usize {
-        let sizes =
-            transaction.records.iter().map(|own| own.changes.len() + RECORD_OVERHEAD as usize);
+        let sizes = transaction
+            .records
+            .iter()
+            .map(|record| record.changes.len() + RECORD_OVERHEAD as usize);
         let size = size_of::<SetTransaction>() + sizes.sum::<usize>();
         self.byte_count += size;
         self.transactions.push(transaction);
@@ -65,8 +67,9 @@ impl LoadingSet {
         else {
             return false;
         };
-        let mut in_base = self.transactions.iter().take_while(|own| own.lsn <= *base_lsn);
-        in_base.any(|own| !snapshot.is_visible(own.xid))
+        let mut in_base =
+            self.transactions.iter().take_while(|transaction| transaction.lsn <= *base_lsn);
+        in_base.any(|item| !snapshot.is_visible(item.xid))
     }
 
     /// The set at `lsn` and the records that follow its load, once the stream has passed that load.
@@ -126,8 +129,9 @@ impl ReadySet {
         position: Position,
     ) -> impl Iterator<Item = TrackerOutput> {
         self.deliveries.retain(|delivery| delivery.target.position.epoch == position.epoch);
-        let due =
-            self.deliveries.extract_if(.., move |own| own.target.position.lsn <= position.lsn);
+        let due = self
+            .deliveries
+            .extract_if(.., move |delivery| delivery.target.position.lsn <= position.lsn);
         due.filter_map(|delivery| {
             let count =
                 self.timeline.partition_point(|(lsn, _)| *lsn <= delivery.target.position.lsn);

@@ -41,8 +41,10 @@ impl Script {
 
     fn insert_named_row(&mut self, name: &str) {
         let table = &self.table.plan.sources[0].table;
-        let columns =
-            table.columns.iter().map(|own| (own.name.clone(), Some(own.value_type.clone())));
+        let columns = table
+            .columns
+            .iter()
+            .map(|column| (column.name.clone(), Some(column.value_type.clone())));
         let relation = Arc::new(Relation { name: table.name.clone(), columns: columns.collect() });
         let id = 100 + self.position.lsn as i64;
         self.table.rows.insert(id, name.into());

@@ -87,7 +87,9 @@ impl EarlySession {
         server: &ServerCrypto,
         client_hello: &[u8],
     ) -> Result<bool, TransportError> {
-        let Some(key) = server.node.gate.accept_flight(client_hello, get_unix_time_ms()) else {
+        let Some(key) =
+            server.node.early_data_filter.accept_flight(client_hello, get_unix_time_ms())
+        else {
             return self.tls.read_handshake(client_hello);
         };
         self.tls = server.early_tls.clone().start_session(1, &self.own_parameters);

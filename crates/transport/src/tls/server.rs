@@ -36,7 +36,7 @@ impl<S: ByteStream> ServerStream<S> {
     pub async fn accept(node: &NodeTls, mut socket: S) -> io::Result<Self> {
         let record = read_record(&mut socket, HANDSHAKE_TYPE).await?;
         let client_hello = &record[HEADER_SIZE..];
-        let key = node.gate.accept_flight(client_hello, get_unix_time_ms());
+        let key = node.early_data_filter.accept_flight(client_hello, get_unix_time_ms());
         let config = if key.is_some() { &node.early_config } else { &node.ordinary_config };
         let tls = ServerConnection::new(config.clone()).map_err(io::Error::other)?;
         let mut stream = Self { socket, tls, early_data: None };

@@ -51,7 +51,7 @@ impl JoinState {
             if let Some(set) = &mut set {
                 set.copy_change(
                     &program.plan,
-                    [old, entry.as_ref()].map(|own| own.map(KeyedRow::get_row)),
+                    [old, entry.as_ref()].map(|item| item.map(KeyedRow::get_row)),
                 )?;
             }
             match (entry, old) {
@@ -77,17 +77,25 @@ impl JoinState {
         (key, root, values): (&Key, KeyedRow, Option<Vec<Value>>),
         boundary: Option<&[u8]>,
     ) -> Result<Poll<Option<KeyedRow>>, ViewError> {
-        let result = values
-            .map_or_else(|| evaluate_entry(self, program, parameters, &root), |own| Ok(Some(own)));
+        let result = values.map_or_else(
+            || evaluate_entry(self, program, parameters, &root),
+            |values| Ok(Some(values)),
+        );
         // A row that some conjunct excludes needs no answer about the others.
         let is_needed = !matches!(result, Ok(None));
-        if self.delegation.as_mut().is_some_and(|own| !own.finish_evaluation(is_needed)) {
+        if self
+            .delegation
+            .as_mut()
+            .is_some_and(|delegation| !delegation.finish_evaluation(is_needed))
+        {
             self.outdated_roots.insert(key.clone(), Some(root));
             return Ok(Poll::Pending);
         }
         let Some(values) = result? else { return Ok(Poll::Ready(None)) };
         let ranks = match &mut self.delegation {
-            Some(own) => own.create_ranks(&values).filter(|_| own.boundary_row.is_none()),
+            Some(delegation) => {
+                delegation.create_ranks(&values).filter(|_| delegation.boundary_row.is_none())
+            }
             None => Some(Vec::new()),
         };
         let Some(ranks) = ranks else {
@@ -125,7 +133,7 @@ fn evaluate_joins(
     let program = scope.program;
     let sources = &program.plan.sources;
     for (index, source) in sources.iter().enumerate().skip(first_source) {
-        let Some(link) = source.link.as_ref().filter(|own| own.kind != LinkKind::Subquery) else {
+        let Some(link) = source.link.as_ref().filter(|link| link.kind != LinkKind::Subquery) else {
             continue;
         };
         if let Some(partner) = scope.get_children(index).first() {
@@ -178,7 +186,7 @@ fn evaluate_undecided_join(
     let delegation = scope.state.delegation.as_deref();
     let is_excluded = || {
         let mut scopes = [scope, unmatched].into_iter();
-        scopes.all(|own| matches!(evaluate_joins(own, source + 1, None), Ok(None)))
+        scopes.all(|scope| matches!(evaluate_joins(scope, source + 1, None), Ok(None)))
     };
     let is_excluded = match delegation {
         Some(delegation) => delegation.run_without_questions(is_excluded),

@@ -16,7 +16,8 @@ use foldhash::HashMap;
 use muster_plan::{QueryPlan, Value};
 use muster_protocol::Position;
 use muster_stream::{
-    Change, FetchError, FetchLimits, FetchRequest, Lane, Owner, SliceRequest, Snapshot, Transaction,
+    Change, FetchError, FetchLimits, FetchRequest, Owner, SchedulingClass, SliceRequest, Snapshot,
+    Transaction,
 };
 
 pub use self::budget::ReexecutionBudget;
@@ -65,7 +66,7 @@ struct State {
     omission: Option<Omission>,
     /// When the last run started.
     started_at: Duration,
-    lane: Lane,
+    scheduling_class: SchedulingClass,
 }
 
 enum Phase {
@@ -107,8 +108,11 @@ impl Reexecutions {
             return;
         }
         let (plan, parameters, started_at) = (plan.clone(), parameters.clone(), Duration::ZERO);
-        let (phase, lane) = (Phase::Running, Lane::Single);
-        self.states.insert(id, State { plan, parameters, phase, omission: None, started_at, lane });
+        let (phase, scheduling_class) = (Phase::Running, SchedulingClass::Single);
+        self.states.insert(
+            id,
+            State { plan, parameters, phase, omission: None, started_at, scheduling_class },
+        );
         self.queue_view(id, now.saturating_sub(FIRST_RUN_PRIORITY));
     }
 
@@ -256,7 +260,7 @@ impl Maintainer {
                 order: Vec::new(),
                 row_limit: Some(ROW_COUNT_MAX + 1),
                 limits: FetchLimits {
-                    lane: state.lane,
+                    scheduling_class: state.scheduling_class,
                     byte_count_max: self.options.view_byte_count_max,
                     is_foreground: false,
                 },
@@ -291,7 +295,9 @@ impl Maintainer {
                         .states
                         .get_mut(&run.view)
                         .filter(|_| matches!(error, FetchError::Preempted));
-                    state.into_iter().for_each(|state| state.lane = Lane::Slow);
+                    state
+                        .into_iter()
+                        .for_each(|state| state.scheduling_class = SchedulingClass::Slow);
                     reexecutions.queue_view(run.view, now + RETRY_DELAY);
                 }
             }
@@ -312,9 +318,9 @@ impl Maintainer {
             .flatten();
         let reexecutions = &mut self.registry.reexecutions;
         let Some(state) = reexecutions.states.get_mut(&run.view) else { return };
-        let Some(invisible) = invisible
-            .filter(|own| !own.iter().any(|transaction| has_invalidation(transaction, state)))
-        else {
+        let Some(invisible) = invisible.filter(|invisible| {
+            !invisible.iter().any(|transaction| has_invalidation(transaction, state))
+        }) else {
             return reexecutions.queue_view(run.view, now + RETRY_DELAY);
         };
         let is_omitted = |transaction: &&Arc<Transaction>| {
@@ -330,7 +336,7 @@ impl Maintainer {
         state.phase =
             Phase::Staged(StagedResult { barrier, snapshot: result.snapshot, rows, omission });
         if now < run.started_at + QUICK_RUN_DURATION {
-            state.lane = Lane::Single;
+            state.scheduling_class = SchedulingClass::Single;
         }
         reexecutions.watchers.add_view(run.view, &state.plan, &state.parameters);
         reexecutions.staged_views.push_back((barrier, run.view));

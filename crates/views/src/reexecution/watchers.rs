@@ -61,7 +61,7 @@ impl Watchers {
             .get_mut(change.get_table())
             .into_iter()
             .flatten()
-            .filter(|own| !own.views.is_empty())
+            .filter(|item| !item.views.is_empty())
         {
             match find_touched_rows(&watcher.read, change) {
                 Touched::Keys(keys) => {

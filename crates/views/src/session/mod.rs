@@ -162,7 +162,7 @@ impl EngineSession {
             (subscription.is_transferring, subscription.is_behind) = (is_transferring, true);
             let replaced = (self.unacknowledged.iter().flatten())
                 .filter(|(view, _)| is_transferring && *view == subscription.view);
-            subscription.transferred_versions = replaced.map(|(_, own)| own.clone()).collect();
+            subscription.transferred_versions = replaced.map(|(_, item)| item.clone()).collect();
         }
     }
 

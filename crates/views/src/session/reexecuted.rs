@@ -11,9 +11,13 @@ impl EngineSession {
     /// subscription's first one has every earlier commit too.
     pub(super) fn raise_required_positions(&mut self, position: Position) {
         let has_verdicts = self.verdicts.has_changes();
-        for subscription in self.subscriptions.iter_mut().filter(|own| own.is_reexecuted) {
+        for subscription in
+            self.subscriptions.iter_mut().filter(|subscription| subscription.is_reexecuted)
+        {
             if has_verdicts
-                || subscription.required_position.is_none_or(|own| own.epoch != position.epoch)
+                || subscription
+                    .required_position
+                    .is_none_or(|required_position| required_position.epoch != position.epoch)
             {
                 subscription.required_position = Some(position);
             }
@@ -22,7 +26,10 @@ impl EngineSession {
 
     /// The message that must precede a checkpoint, if that names a result which is older than its time.
     pub fn list_result_times(&self, registry: &Registry) -> Option<ServerMessage> {
-        let named = self.subscriptions.iter().filter(|own| own.is_reexecuted && !own.is_behind);
+        let named = self
+            .subscriptions
+            .iter()
+            .filter(|subscription| subscription.is_reexecuted && !subscription.is_behind);
         let times = Vec::from_iter(named.filter_map(|subscription| {
             let omission = registry.reexecutions.get_omission(subscription.view)?;
             Some(ResultTime { id: subscription.id, time_ms: self.convert_to_ms(omission.time) })

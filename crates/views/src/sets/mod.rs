@@ -124,7 +124,12 @@ impl Sets {
         })
     }
 
-    fn apply_report(&mut self, report: &SetProgress, own: StreamProgress, registry: &mut Registry) {
+    fn apply_report(
+        &mut self,
+        report: &SetProgress,
+        progress: StreamProgress,
+        registry: &mut Registry,
+    ) {
         let count = self.times.partition_point(|(lsn, _)| *lsn <= report.position.lsn);
         let time = count.checked_sub(1).map_or(Duration::ZERO, |index| self.times[index].1);
         self.times.drain(..count.saturating_sub(1));
@@ -137,9 +142,9 @@ impl Sets {
             let update = match is_scanned {
                 _ if !is_current || !set.is_requested => None,
                 true => Some((status, (report.position.lsn, time))),
-                false => {
-                    set.get_copy_status(status.generation).zip(Some((own.position.lsn, own.time)))
-                }
+                false => set
+                    .get_copy_status(status.generation)
+                    .zip(Some((progress.position.lsn, progress.time))),
             };
             let Some((status, end)) = update else { return true };
             let is_new = set.generation != Some(status.generation);

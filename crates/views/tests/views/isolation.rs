@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use muster_plan::{ColumnRef, Expr, QueryPlan, Value};
 use muster_protocol::{EntryChange, MembershipChange, ServerMessage};
-use muster_stream::{FetchError, Lane};
+use muster_stream::{FetchError, SchedulingClass};
 use muster_views::EngineOptions;
 
 use crate::script::Script;
@@ -29,13 +29,13 @@ fn take_updated_sessions(script: &mut Script) -> Vec<u64> {
 }
 
 #[test]
-fn slow_view_leaves_its_batch_and_completes_in_the_slow_lane() {
+fn slow_view_leaves_its_batch_and_completes_in_the_slow_class() {
     let mut script = Script::new(EngineOptions { fetch_count_max: 1, ..Default::default() });
     (script.failing_region, script.fetch_error) = (Some(5), FetchError::Preempted);
     (0..10).for_each(|session| script.connect(session, session as i64));
     script.run_for(SECOND);
     assert_eq!(take_updated_sessions(&mut script), Vec::from_iter(0..10));
-    assert_eq!(script.failed_lanes, [Lane::Shared, Lane::Retry]);
+    assert_eq!(script.failed_classes, [SchedulingClass::Shared, SchedulingClass::Retry]);
 }
 
 #[test]
@@ -66,8 +66,8 @@ fn slow_retry_leaves_a_slot_to_other_retries_in_a_small_pool() {
     script.run_for(SECOND);
     script.fetched_regions.retain(|&region| region > 5);
     assert_eq!(
-        (script.failed_lanes, script.fetched_regions),
-        (vec![Lane::Shared], vec![6, 7, 8, 9])
+        (script.failed_classes, script.fetched_regions),
+        (vec![SchedulingClass::Shared], vec![6, 7, 8, 9])
     );
 }
 
@@ -78,10 +78,10 @@ fn unreadable_table_is_probed_by_one_fetch_at_a_time_and_counts_as_no_load() {
     script.fails_all_regions = true;
     (0..100).for_each(|session| script.connect(session, session as i64));
     script.run_for(SECOND);
-    script.failed_lanes.clear();
+    script.failed_classes.clear();
     script.run_for(SECOND * 2);
     assert_eq!(
-        (script.failed_lanes.len(), script.engine.get_statistics().pending_fetch_count),
+        (script.failed_classes.len(), script.engine.get_statistics().pending_fetch_count),
         (10, 0)
     );
     script.failing_region = None;

@@ -95,7 +95,8 @@ fn devices_with_and_without_a_backlog_share_the_fetches_however_long_they_have_w
     urgent_regions.for_each(|region| script.connect_with_backlog(region, region as i64));
     script.run_for(SECOND / 2);
     let regions = &script.fetched_regions;
-    let background_count = regions.iter().filter(|&&own| own < BACKGROUND_COUNT as i64).count();
+    let background_count =
+        regions.iter().filter(|&&region| region < BACKGROUND_COUNT as i64).count();
     assert!((1..regions.len() / 4).contains(&background_count), "{background_count}");
 }
 

@@ -21,9 +21,9 @@ pub struct Script {
     pub failing_region: Option<i64>,
     pub fails_all_regions: bool,
     pub fetch_error: FetchError,
-    pub failed_lanes: Vec<Lane>,
+    pub failed_classes: Vec<SchedulingClass>,
     pub holds_barriers: bool,
-    /// A fetch of `failing_region` in [`Lane::Retry`] gets no result.
+    /// A fetch of `failing_region` in [`SchedulingClass::Retry`] gets no result.
     pub holds_retries: bool,
     pub fetched_regions: Vec<i64>,
     pub messages: Vec<(SessionId, ServerMessage)>,
@@ -50,7 +50,7 @@ impl Script {
             failing_region: None,
             fails_all_regions: false,
             fetch_error: FetchError::Query("division by zero".into()),
-            failed_lanes: Vec::new(),
+            failed_classes: Vec::new(),
             holds_barriers: false,
             holds_retries: false,
             fetched_regions: Vec::new(),
@@ -102,7 +102,7 @@ impl Script {
     pub fn update_in_bulk(&mut self, id: i64, region: Option<i64>) {
         let mut relation = Relation::clone(&self.relation);
         relation.columns.push(("unread".into(), None));
-        let mut summary = RowSummary::new(relation.columns.iter().map(|(_, own)| own.as_ref()));
+        let mut summary = RowSummary::new(relation.columns.iter().map(|(_, item)| item.as_ref()));
         let new_region = region.unwrap_or(self.sites[&id]);
         let old_region = self.sites.insert(id, new_region).unwrap();
         let rows = [old_region, new_region].map(|region| self.create_row(id, region));
@@ -175,14 +175,22 @@ impl Script {
                 slices.push(Vec::new());
                 continue;
             };
-            let lane = request.limits.lane;
-            if self.holds_retries && lane == Lane::Retry && self.failing_region == Some(region) {
+            let scheduling_class = request.limits.scheduling_class;
+            if self.holds_retries
+                && scheduling_class == SchedulingClass::Retry
+                && self.failing_region == Some(region)
+            {
                 return;
             }
-            if self.failing_region.is_some_and(|own| own == region || self.fails_all_regions)
-                && !matches!((&self.fetch_error, lane), (FetchError::Preempted, Lane::Slow))
+            if self
+                .failing_region
+                .is_some_and(|failing_region| failing_region == region || self.fails_all_regions)
+                && !matches!(
+                    (&self.fetch_error, scheduling_class),
+                    (FetchError::Preempted, SchedulingClass::Slow)
+                )
             {
-                self.failed_lanes.push(lane);
+                self.failed_classes.push(scheduling_class);
                 return self.engine.handle_fetch_result(request.id, Err(self.fetch_error.clone()));
             }
             self.fetched_regions.push(region);

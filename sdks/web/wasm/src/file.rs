@@ -189,8 +189,9 @@ fn create_options(offset: u64) -> FileSystemReadWriteOptions {
 
 fn convert_error(code: VfsErrorCode) -> impl Fn(JsValue) -> VfsError {
     move |error| {
-        let is_full = Reflect::get(&error, &"name".into())
-            .is_ok_and(|name| FULL_DISK_ERROR_NAMES.iter().any(|own| name == *own));
+        let is_full = Reflect::get(&error, &"name".into()).is_ok_and(|name| {
+            FULL_DISK_ERROR_NAMES.iter().any(|full_disk_error_name| name == *full_disk_error_name)
+        });
         VfsError::new(if is_full { VfsErrorCode::Full } else { code }, format!("{error:?}").into())
     }
 }

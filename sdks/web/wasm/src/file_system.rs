@@ -64,7 +64,7 @@ impl FileSystem {
         convert_store(self, key.as_ref(), previous_key.as_ref())?;
         for (index, suffix) in ENCRYPTED_SUFFIXES.into_iter().enumerate() {
             self.update_file(suffix, |file| {
-                file.set_cipher(key.as_ref().map(|own| own.create_cipher(index)));
+                file.set_cipher(key.as_ref().map(|key| key.create_cipher(index)));
                 Ok(())
             })?;
         }
@@ -77,7 +77,7 @@ impl FileSystem {
         update: impl FnOnce(&mut File) -> VfsResult<T>,
     ) -> Result<T, Error> {
         let file = self.get_file(&format!("store{suffix}"));
-        file.and_then(|own| update(&mut own.borrow_mut())).map_err(|error| match error.code() {
+        file.and_then(|file| update(&mut file.borrow_mut())).map_err(|error| match error.code() {
             VfsErrorCode::Full => Error::StoreFull,
             _ => Error::Store(format!("cannot access store{suffix} for its encryption: {error:?}")),
         })
@@ -123,7 +123,7 @@ impl VfsStore for FileSystem {
     /// SQLite is built to keep its temporary files, which have no name, in memory.
     fn open_file(data: &Self, request: OpenRequest<'_>) -> VfsResult<OpenedFile<OpenFile>> {
         let name = request.filename.map_or("", |name| name.path());
-        let database = name.strip_suffix("-wal").and_then(|own| data.0.get(own));
+        let database = name.strip_suffix("-wal").and_then(|prefix| data.0.get(prefix));
         let file = OpenFile(data.get_file(name)?.clone(), database.cloned());
         Ok(OpenedFile { file, access: request.options.access() })
     }

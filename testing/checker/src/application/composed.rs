@@ -57,7 +57,7 @@ fn is_composed(query: &ast::Query) -> bool {
     let mut factors = select
         .from
         .iter()
-        .flat_map(|own| own.joins.iter().map(|join| &join.relation).chain([&own.relation]));
+        .flat_map(|item| item.joins.iter().map(|join| &join.relation).chain([&item.relation]));
     has_composed_value.is_break()
         || factors.any(|factor| !matches!(factor, TableFactor::Table { .. }))
         || query.with.is_some()

@@ -222,10 +222,12 @@ impl Reader<'_> {
                 self.required_state = self.shard.history.get_state_at(time_us);
             }
             Event::Probe => {
-                let current = Vec::from_iter(self.subscriptions.values().filter_map(|own| {
-                    let is_current = own.last_result.as_ref()?.status == Status::Current;
-                    self.create_snapshot(own).filter(|_| is_current)
-                }));
+                let current =
+                    Vec::from_iter(self.subscriptions.values().filter_map(|subscription| {
+                        let is_current =
+                            subscription.last_result.as_ref()?.status == Status::Current;
+                        self.create_snapshot(subscription).filter(|_| is_current)
+                    }));
                 let history = &self.shard.history;
                 self.freshness.handle_probe(history, self.time_us, &current, &mut self.output);
             }

@@ -57,11 +57,13 @@ impl Write {
 
     /// Whether its guard compares an argument with a column that `earlier` assigned in that row.
     pub fn reads_value_of(&self, earlier: &Self) -> bool {
-        self.mutation.statements.iter().any(|own| {
+        self.mutation.statements.iter().any(|statement| {
             earlier.mutation.statements.iter().any(|other| {
-                own.table == other.table
-                    && own.guarded_columns.iter().any(|&c| other.find_assignment(c).is_some())
-                    && self.get_key(own).is_some_and(|key| earlier.get_key(other) == Some(key))
+                statement.table == other.table
+                    && statement.guarded_columns.iter().any(|&c| other.find_assignment(c).is_some())
+                    && self
+                        .get_key(statement)
+                        .is_some_and(|key| earlier.get_key(other) == Some(key))
             })
         })
     }

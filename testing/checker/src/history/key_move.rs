@@ -33,7 +33,9 @@ impl History {
             CheckError::History(format!("shard {} never took the key {}", input.target, input.key))
         })?;
         let switch_us = target.transactions[index].time_us;
-        self.transactions.iter_mut().for_each(|own| own.time_us = own.time_us.min(switch_us));
+        self.transactions
+            .iter_mut()
+            .for_each(|transaction| transaction.time_us = transaction.time_us.min(switch_us));
         let (state, target_epochs) = (self.transactions.len(), input.target_epochs.clone());
         self.transactions.extend(target.transactions.drain(index..));
         let switch = Some(Switch { state, target_epochs });

@@ -139,7 +139,7 @@ impl History {
 
     /// A position on the target of a move from before it had the key is state 0.
     pub fn get_state(&self, Position { epoch, lsn }: Position) -> State {
-        let count_transactions = |all: &[Transaction]| all.partition_point(|own| own.lsn <= lsn);
+        let count_transactions = |all: &[Transaction]| all.partition_point(|item| item.lsn <= lsn);
         let Some(switch) = &self.switch else { return count_transactions(&self.transactions) };
         let (source, target) = self.transactions.split_at(switch.state);
         match count_transactions(target) {

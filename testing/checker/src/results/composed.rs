@@ -29,15 +29,16 @@ async fn create_step(
 ) -> Result<ResultStep> {
     let Snapshot { view, state, .. } = result;
     let mut writes = overlay.list_writes_after(result.watermark);
-    writes.retain(|own| {
-        own.local_id <= result.last_id && !(own.local_id <= result.decided_id && own.is_rejected())
+    writes.retain(|write| {
+        write.local_id <= result.last_id
+            && !(write.local_id <= result.decided_id && write.is_rejected())
     });
     let confirmed = oracle.select_rows(view, Selection::Result, *state, &[]).await?;
     let expected = oracle.select_rows(view, Selection::Result, *state, &writes).await?;
     let mut positions =
-        writes.iter().flat_map(|write| write.context.get()).flat_map(|own| &own.image_positions);
+        writes.iter().flat_map(|write| write.context.get()).flat_map(|item| &item.image_positions);
     let is_contested = result.decided_id > result.watermark
-        || positions.any(|own| view.get_version(own.state) != view.get_version(*state));
+        || positions.any(|position| view.get_version(position.state) != view.get_version(*state));
     let list_contents = |rows: &[Arc<Row>]| rows.iter().map(|row| row.content.clone()).collect();
     Ok(ResultStep {
         shown: list_contents(result.get_rows()),
@@ -50,7 +51,7 @@ async fn create_step(
         has_unresolved_write: writes
             .iter()
             .flat_map(|write| &write.mutation.statements)
-            .any(|own| own.is_bulk),
+            .any(|item| item.is_bulk),
         is_ordered: view.query.is_ordered,
         id_column: view.query.id_column,
     })

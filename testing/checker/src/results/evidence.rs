@@ -235,8 +235,8 @@ pub(super) fn list_origins(
         for &position in &context.image_positions {
             origins.entry(position).or_default().image_write_id.get_or_insert(write.local_id);
         }
-        for own in context.results.iter().filter(|result| result.view.id == view.id) {
-            origins.entry(own.get_position()).or_default().is_own = true;
+        for result in context.results.iter().filter(|result| result.view.id == view.id) {
+            origins.entry(result.get_position()).or_default().is_own = true;
         }
     }
     for position in departure_positions {

@@ -53,7 +53,11 @@ async fn excludes_row(
             .all(|(name, value)| view.parameters.get(name) == Some(value));
         let is_shared = |conjunct: &Conjunct| {
             conjunct.root_sql.is_some()
-                && view.query.conjuncts.iter().any(|own| own.root_sql == conjunct.root_sql)
+                && view
+                    .query
+                    .conjuncts
+                    .iter()
+                    .any(|candidate| candidate.root_sql == conjunct.root_sql)
         };
         return Ok(peer.is_complete
             && !peer.is_awaiting_confirmation

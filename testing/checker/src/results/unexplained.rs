@@ -59,21 +59,23 @@ pub(super) async fn check_unexplained(
     mut results: Vec<Unexplained>,
     report: &mut CheckReport,
 ) -> Result<()> {
-    let get_view = |own: &Unexplained| (own.observation.device, own.observation.result.view.id);
-    results.sort_by_key(|own| (get_view(own), own.observation.ordinal));
+    let get_view = |unexplained: &Unexplained| {
+        (unexplained.observation.device, unexplained.observation.result.view.id)
+    };
+    results.sort_by_key(|result| (get_view(result), result.observation.ordinal));
     let (mut requests, mut departures, mut successor) = (Vec::new(), Departures::new(), None);
     let mut last_copies = Departures::new();
-    for (index, own) in results.iter().enumerate() {
-        let ordinal = own.observation.ordinal;
-        if successor.replace((get_view(own), ordinal + 1)) != Some((get_view(own), ordinal)) {
+    for (index, item) in results.iter().enumerate() {
+        let ordinal = item.observation.ordinal;
+        if successor.replace((get_view(item), ordinal + 1)) != Some((get_view(item), ordinal)) {
             departures.clear();
             last_copies.clear();
         }
-        departures = own.list_departures(own.list_departed_keys(), &departures);
-        let unconfirmed_keys = own.evidence.list_unconfirmed_keys(&own.observation);
-        last_copies = own.list_departures(unconfirmed_keys, &last_copies);
+        departures = item.list_departures(item.list_departed_keys(), &departures);
+        let unconfirmed_keys = item.evidence.list_unconfirmed_keys(&item.observation);
+        last_copies = item.list_departures(unconfirmed_keys, &last_copies);
         let mut origins =
-            list_origins(&own.observation, own.get_overlay(), departures.values().copied());
+            list_origins(&item.observation, item.get_overlay(), departures.values().copied());
         for &position in last_copies.values() {
             origins.entry(position).or_default().has_last_copy = true;
         }
@@ -109,9 +111,9 @@ async fn select_variants(
 ) -> Result<(Oracle, Vec<(usize, Variant)>)> {
     let mut variants = Vec::new();
     for (position, index, origin) in requests {
-        let own = &results[index];
-        let context = (&own.observation, own.get_overlay());
-        match own.evidence.select_variant(&mut oracle, context, position, origin).await {
+        let result = &results[index];
+        let context = (&result.observation, result.get_overlay());
+        match result.evidence.select_variant(&mut oracle, context, position, origin).await {
             Ok(variant) => variants.push((index, variant)),
             Err(error) => recover_from_data_error(&mut oracle, error).await?,
         }

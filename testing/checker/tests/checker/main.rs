@@ -124,7 +124,7 @@ async fn admitted_row_may_have_the_image_of_an_earlier_pending_write_only_if_tha
     let report = claim_after_a_write_to(3, 4).await.check().await;
     let is_about_pending_result = |message: &str| message.contains("pending writes from");
     assert!(
-        !report.examples.iter().any(|own| is_about_pending_result(&own.message)),
+        !report.examples.iter().any(|example| is_about_pending_result(&example.message)),
         "{report:#?}"
     );
     let run = claim_after_a_write_to(1, 5).await;

@@ -16,7 +16,7 @@ use serde_json::json;
 fn count_values(value_type: &Type) -> i64 {
     match value_type {
         Type::Int2 | Type::Int4 | Type::Int8 => 2,
-        Type::Enum(own) => own.labels.len() as i64,
+        Type::Enum(item) => item.labels.len() as i64,
         _ => 6,
     }
 }
@@ -29,7 +29,7 @@ fn get_value(value_type: &Type, number: i64) -> Value {
         Type::Uuid => Value::Uuid((number as u128).to_be_bytes()),
         Type::Date => Value::Date(number as i32),
         Type::Timestamp | Type::TimestampTz => Value::Timestamp(number * 86_400_000_000),
-        Type::Enum(own) => Value::Text(own.labels[number as usize - 1].clone()),
+        Type::Enum(item) => Value::Text(item.labels[number as usize - 1].clone()),
         Type::Array(element) => Value::Array([get_value(element, 1 + number % 2)].into()),
         _ => Value::from_json(value_type, &json!(number)).expect("the other types hold numbers"),
     }
@@ -71,7 +71,7 @@ fn put_random_row(
     let table = tables.get_table(name).clone();
     let mut values = Vec::new();
     for (index, column) in table.columns.iter().enumerate() {
-        let value = match table.key.iter().position(|&own| own == index) {
+        let value = match table.key.iter().position(|&candidate| candidate == index) {
             Some(position) => key[position].clone(),
             None if !rng.random_bool(probability) => continue,
             None if column.is_nullable && rng.random_bool(0.25) => Value::Null,

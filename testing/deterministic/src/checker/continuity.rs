@@ -111,7 +111,7 @@ impl World {
         }
         // An older state excuses only a row that was not shown, or that an old image may push out.
         let mut states = match previous.has_row(key) && shown.plan.limit.is_none() {
-            true => [previous, shown].map(|own| self.list_newer_states(device, own)).concat(),
+            true => [previous, shown].map(|item| self.list_newer_states(device, item)).concat(),
             false => self.list_states_of_both(device, previous, shown),
         };
         // The newest state is the most likely to lack the row.

@@ -41,8 +41,8 @@ fn can_admit(target: &Target, plan: &QueryPlan, key: &[u8]) -> bool {
     let changes_condition = plan.sources.iter().enumerate().any(|(index, source)| {
         source.filter.iter().chain(&source.residual).any(|expr| expr.contains(reads_assigned))
             || source.link.iter().any(|link| {
-                link.columns.iter().any(|&(parent, own)| {
-                    is_assigned(link.parent, parent) || is_assigned(index, own)
+                link.columns.iter().any(|&(parent, item)| {
+                    is_assigned(link.parent, parent) || is_assigned(index, item)
                 })
             })
     });

@@ -144,7 +144,7 @@ impl World {
                 let values = parse_arguments(&plan.parameters, &write.arguments);
                 (
                     plan.clone(),
-                    values.and_then(|own| bind_parameters(&plan.parameters, own, &claims)),
+                    values.and_then(|values| bind_parameters(&plan.parameters, values, &claims)),
                 )
             }
             None => {
@@ -313,8 +313,9 @@ impl World {
             let previous = previous.filter(|previous| previous.has_row(key))?;
             Some((key.to_vec(), previous.retained_since.get(key).copied().or(previous.position)?))
         });
-        let continued = previous.filter(|own| !own.may_be_wiped && own.user_id == user_id);
-        let removed_keys = (continued.iter().flat_map(|own| own.result.rows.iter()))
+        let continued =
+            previous.filter(|previous| !previous.may_be_wiped && previous.user_id == user_id);
+        let removed_keys = (continued.iter().flat_map(|item| item.result.rows.iter()))
             .map(|row| row.get_key())
             .filter(|&key| result.rows.iter().all(|row| row.get_key() != key));
         let shown = Shown {

@@ -29,7 +29,8 @@ fn is_server_value(expr: &Expr) -> bool {
 
 /// Whether the device says that it does not know, or only predicts, the value with this `index`.
 pub(super) fn is_open_value(row: &Row, index: usize) -> bool {
-    row.get_values()[index] == Value::Unknown || row.get_predicted_columns().any(|own| own == index)
+    row.get_values()[index] == Value::Unknown
+        || row.get_predicted_columns().any(|column| column == index)
 }
 
 /// A result whose tables have writes after its watermark.
@@ -74,14 +75,14 @@ impl OverlaidResult<'_> {
             let name = &root.table.columns[column.column].name;
             self.applied
                 .iter()
-                .any(|own| own.is_root_row(plan, key) && own.find_assignment(name).is_some())
+                .any(|item| item.is_root_row(plan, key) && item.find_assignment(name).is_some())
         };
         let is_missing = |expr: &Expr| {
             matches!(expr, Expr::Column(_))
                 && !is_assigned(expr)
                 && plan.fields.iter().all(|field| field.expr != *expr)
         };
-        root.filter.iter().any(|own| own.contains(is_assigned) && own.contains(is_missing))
+        root.filter.iter().any(|item| item.contains(is_assigned) && item.contains(is_missing))
     }
 
     /// Only a row that a write can reach may exceed the LIMIT, or let another row exceed it.
@@ -136,7 +137,7 @@ impl World {
             describe(format!("expected watermark {watermark}"))
         })?;
         let is_bound = (shown.user_id == state.user_id
-            || plan.parameters.iter().all(|own| !own.is_claim))
+            || plan.parameters.iter().all(|parameter| !parameter.is_claim))
             && plan.id
                 == self.application.versions[state.version].get_reference_plan(&plan.name).id;
         ensure(result.status != QueryStatus::Current || is_bound, Promise::P2, || {
@@ -226,7 +227,7 @@ impl World {
                     && (overlaid.has_assignment(key, |expr| {
                         is_server_value(expr) || matches!(expr, Expr::Column(_))
                     }) || overlaid.needs_unselected_column(key)
-                        && !shown.removed_keys.iter().any(|own| own == key))
+                        && !shown.removed_keys.iter().any(|removed_key| removed_key == key))
             };
             for row in result.rows.iter().filter(|row| is_predictable(row.get_key())) {
                 let key = row.get_key();

@@ -34,8 +34,9 @@ impl World {
         // A query that is behind also yields to the device's newest data.
         let mut positions = vec![shown.position, self.devices[device].observed.highest_position];
         positions.dedup();
-        let mut commits =
-            positions.into_iter().filter_map(|own| self.primary.get_log_until(own?)?.last());
+        let mut commits = positions
+            .into_iter()
+            .filter_map(|position| self.primary.get_log_until(position?)?.last());
         commits.any(|commit| self.has_twin_of(commit, device, (previous, shown), key))
     }
 
@@ -50,13 +51,14 @@ impl World {
         let get_commit = |shown: &Shown| self.primary.get_log_until(shown.position?)?.last();
         let Some(previous_commit) = get_commit(previous) else { return false };
         let confirmed = self.run_query(previous.plan, previous.user_id, previous_commit);
-        let get_order = |shown: &Shown| shown.position.map(|own| (own.epoch, own.lsn));
+        let get_order =
+            |shown: &Shown| shown.position.map(|position| (position.epoch, position.lsn));
         let keeps_memberships = |edits: &[Edit]| {
-            let others = observed.shown.values().filter(|own| get_order(own) >= get_order(shown));
-            [shown].into_iter().chain(others).all(|own| {
-                get_commit(own).is_none_or(|commit| {
-                    FreshRun::new(own.plan, own.user_id, &commit.tables.with_edits(edits)).digest
-                        == self.run_query(own.plan, own.user_id, commit).digest
+            let others = observed.shown.values().filter(|item| get_order(item) >= get_order(shown));
+            [shown].into_iter().chain(others).all(|item| {
+                get_commit(item).is_none_or(|commit| {
+                    FreshRun::new(item.plan, item.user_id, &commit.tables.with_edits(edits)).digest
+                        == self.run_query(item.plan, item.user_id, commit).digest
                 })
             })
         };
@@ -98,12 +100,13 @@ impl World {
         let has_twin_without_link = |link: &Cell| {
             let unlinked = commit.tables.with_edits(&[Edit::Update(link.clone(), Value::Null)]);
             (!is_returned(&unlinked) || is_entry(&unlinked) != is_entry(&commit.tables))
-                && decode_row(key).is_ok_and(|own| search.has_twin_without_link(link, &own))
+                && decode_row(key).is_ok_and(|row| search.has_twin_without_link(link, &row))
         };
 
         let reported = &observed.reported_cursors[previous.reported_count..shown.reported_count];
         let rejected = writes.iter().filter(|write| reported.contains(&write.cursor));
-        let rejected = Vec::from_iter(rejected.map(|own| (&*own.plan, &own.parameters[..])));
+        let rejected =
+            Vec::from_iter(rejected.map(|rejected| (&*rejected.plan, &rejected.parameters[..])));
         search.has_reassignment_twin(&links)
             || matches!(shown.plan.output, Output::Rows { .. })
                 && links[seen_count..].iter().any(has_twin_without_link)

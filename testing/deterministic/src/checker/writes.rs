@@ -48,10 +48,13 @@ impl World {
             .take(last_id.unwrap_or(0))
             .skip(report.mutation_id as usize - 1)
         {
-            let decisions =
-                self.primary.iter_all_decisions().filter(|own| own.cursor == write.cursor);
-            let verdicts = Vec::from_iter(decisions.map(|own| &own.verdict));
-            let was_accepted = verdicts.iter().any(|own| matches!(own, Verdict::Accepted(_)));
+            let decisions = self
+                .primary
+                .iter_all_decisions()
+                .filter(|decision| decision.cursor == write.cursor);
+            let verdicts = Vec::from_iter(decisions.map(|decision| &decision.verdict));
+            let was_accepted =
+                verdicts.iter().any(|verdict| matches!(verdict, Verdict::Accepted(_)));
             if verdicts.contains(&&Verdict::Tombstone)
                 || was_accepted && verdicts.contains(&&Verdict::Rejected)
             {

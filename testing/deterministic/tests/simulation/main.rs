@@ -85,7 +85,7 @@ fn skipping_retention_makes_a_row_flicker() {
 
 #[test]
 fn holding_a_plain_list_violates_isolation() {
-    assert_detected(Promise::Isolation, |own| own.device_faults.hold_written_queries = true);
+    assert_detected(Promise::Isolation, |item| item.device_faults.hold_written_queries = true);
 }
 
 #[test]

@@ -154,7 +154,8 @@ impl<'a> LoggedClient<'a> {
             return Ok(None);
         };
         let mut arguments = arguments.clone();
-        arguments.retain(|name, _| parent.parameters.iter().any(|own| *own.name == **name));
+        arguments
+            .retain(|name, _| parent.parameters.iter().any(|parameter| *parameter.name == **name));
         Ok(Some(self.client.subscribe(&parent.name, arguments.into()).await?.get_query_id()))
     }
 

@@ -16,7 +16,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use logged_client::LoggedClient;
 use muster_checker::log::{self, LogWriter, StoreOrigin, get_time_us};
-use muster_client::{Client, LightSets, Options};
+use muster_client::{Client, DigestOnlySets, Options};
 use muster_plan::Catalog;
 use muster_server::DevelopmentCredentials;
 use rand::Rng;
@@ -43,7 +43,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// An idle device reports its results at most this often.
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
-static LIGHT_SETS: LightSets = LightSets::new();
+static DIGEST_ONLY_SETS: DigestOnlySets = DigestOnlySets::new();
 
 /// What a host gives to one process of devices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -156,7 +156,7 @@ impl<'a> Device<'a> {
             options.faults.skip_admission = config.test_faults.contains(&TestFault::SkipAdmission);
         }
         if !plan.is_full {
-            options.faults.light_sets = Some(&LIGHT_SETS);
+            options.faults.digest_only_sets = Some(&DIGEST_ONLY_SETS);
             options.faults.decode_shared_row = Some(shared_rows::decode_shared_row);
             options.faults.skips_confirmed_wal = !workload.has_device_crash();
             options.storage.reserved_size = 0;

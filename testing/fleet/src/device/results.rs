@@ -172,7 +172,7 @@ fn to_logged_row(result: &QueryResult, row: &Row) -> log::Row {
         values: values
             .iter()
             .zip(&*result.columns)
-            .map(|(own, column)| own.to_json(&column.1))
+            .map(|(item, column)| item.to_json(&column.1))
             .collect(),
         unknown: unknown.map(|column| column as u32).collect(),
         predicted: row.get_predicted_columns().map(|column| column as u32).collect(),

@@ -152,11 +152,15 @@ impl Link {
     }
 
     pub fn begin_partition(&self, is_upstream_only: bool) {
-        self.0.conditions.send_modify(|own| *own.get_partition_count(is_upstream_only) += 1);
+        self.0
+            .conditions
+            .send_modify(|condition| *condition.get_partition_count(is_upstream_only) += 1);
     }
 
     pub fn end_partition(&self, is_upstream_only: bool) {
-        self.0.conditions.send_modify(|own| *own.get_partition_count(is_upstream_only) -= 1);
+        self.0
+            .conditions
+            .send_modify(|condition| *condition.get_partition_count(is_upstream_only) -= 1);
     }
 
     pub fn cut_connections(&self) {

@@ -98,7 +98,8 @@ mod tests {
         let text = "round_trip_ms = 80\nclasses = [{ fraction = 0.25, outage = 'silent' }]";
         let network: Network = toml::from_str(text).unwrap();
         let classes = network.resolve_classes().unwrap();
-        let settings = Vec::from_iter(classes.iter().map(|own| (own.round_trip_ms, own.outage)));
+        let settings =
+            Vec::from_iter(classes.iter().map(|class| (class.round_trip_ms, class.outage)));
         assert_eq!(settings, [(80.0, OutageKind::Silent), (80.0, OutageKind::NoRoute)]);
         let count = (0..4_000).filter(|&device| network.choose_class(1, device) == 0).count();
         assert!((900..1_100).contains(&count), "{count}");

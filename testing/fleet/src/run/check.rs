@@ -100,7 +100,7 @@ impl Machine {
             Some(key_move) => Some(describe_move(key_move, fleet, database_urls).await?),
             None => None,
         };
-        let seeds = own_shards.clone().chain(key_move.as_ref().map(|own| own.source));
+        let seeds = own_shards.clone().chain(key_move.as_ref().map(|key_move| key_move.source));
         let replays = seeds.enumerate().map(|(index, shard)| {
             self.start_replay(shard, directory.get_path().join(format!("replay-{index}")))
         });

@@ -63,7 +63,8 @@ impl<'a> ConvergenceProbe<'a> {
         for (&device, summaries) in results {
             let device = &self.fleet[device as usize];
             for summary in summaries {
-                let is_from_target = summary.epoch.is_some_and(|own| target_epochs.contains(&own));
+                let is_from_target =
+                    summary.epoch.is_some_and(|epoch| target_epochs.contains(&epoch));
                 unmoved_count += usize::from(device.target_shard.is_some() && !is_from_target);
                 let plan = self
                     .oracle

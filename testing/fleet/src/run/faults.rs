@@ -155,7 +155,9 @@ impl<'a> Injection<'a> {
             sleep_until(add_seconds(start_us, delay_s)).await;
             if let Some(node) = self.list_nodes().find(|node| node.index == index) {
                 self.record(&node.name)?;
-                node.process.control(|own| own.stop().and_then(|()| own.restart())).await?;
+                node.process
+                    .control(|process| process.stop().and_then(|()| process.restart()))
+                    .await?;
                 node.wait_until_ready().await?;
             }
             self.machine.exchange.wait_at_barrier(&format!("{} node {index}", self.name)).await?;

@@ -77,7 +77,8 @@ impl SeparateServer {
 
     /// Returns only on failure.
     pub async fn sample_usage(&self, metrics: &MetricsWriter) -> Result<()> {
-        let measure = || self.member.control(|own| Ok((own.get_cpu_seconds(), get_time_us())));
+        let measure =
+            || self.member.control(|member| Ok((member.get_cpu_seconds(), get_time_us())));
         sample_database_usage(metrics, measure).await
     }
 }

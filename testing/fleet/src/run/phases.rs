@@ -99,9 +99,9 @@ impl Phases<'_> {
         if self.machine.workload.server.views == Views::Cold {
             print_progress("restarting every node with an empty disk");
             let processes = || self.servers.nodes.iter().map(|node| &node.process);
-            try_join_all(processes().map(|own| own.control(SupervisedProcess::wipe))).await?;
+            try_join_all(processes().map(|item| item.control(SupervisedProcess::wipe))).await?;
             self.machine.exchange.wait_at_barrier("nodes wiped").await?;
-            try_join_all(processes().map(|own| own.control(SupervisedProcess::restart))).await?;
+            try_join_all(processes().map(|item| item.control(SupervisedProcess::restart))).await?;
             try_join_all(self.servers.nodes.iter().map(|node| node.wait_until_ready())).await?;
         } else if self.machine.workload.server.views == Views::Warm {
             self.wait_for_warm_views().await?;

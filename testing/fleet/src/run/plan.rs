@@ -108,7 +108,9 @@ impl Plan {
         );
         let machines = (0..workload.server.shards).flat_map(|shard| {
             let shards = shard..shard + 1;
-            shard_machines.iter().map(move |own| Roles { shards: shards.clone(), ..own.clone() })
+            shard_machines
+                .iter()
+                .map(move |machine| Roles { shards: shards.clone(), ..machine.clone() })
         });
         let plan = Self { machines: machines.collect(), devices_per_process, outage_concurrency };
         plan.validate_faults(workload)?;

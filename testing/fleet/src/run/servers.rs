@@ -95,7 +95,7 @@ impl Servers {
     pub async fn stop_nodes(&mut self) -> Result<()> {
         self.nodes.clear();
         for database in &self.databases {
-            database.servers.control(|own| own.wait_until_healthy(RECOVERY_TIMEOUT)).await?;
+            database.servers.control(|server| server.wait_until_healthy(RECOVERY_TIMEOUT)).await?;
         }
         Ok(())
     }
@@ -116,8 +116,8 @@ impl Servers {
         let sample_databases = async {
             schedule.wait_for_time(|schedule| schedule.start_us).await;
             tokio::try_join!(
-                try_join_all(self.databases.iter().map(|own| own.sample_usage(metrics))),
-                try_join_all(self.separate_server.iter().map(|own| own.sample_usage(metrics))),
+                try_join_all(self.databases.iter().map(|database| database.sample_usage(metrics))),
+                try_join_all(self.separate_server.iter().map(|item| item.sample_usage(metrics))),
             )
         };
         tokio::select! {

@@ -46,7 +46,11 @@ impl<const COUNT: usize> Machines<COUNT> {
 
     fn list_seed_archives(&self) -> Vec<PathBuf> {
         let list = |directory: &TempDir| directory.path().join("muster-seed-archive").read_dir();
-        self.0.iter().flat_map(|own| list(own).unwrap()).map(|file| file.unwrap().path()).collect()
+        self.0
+            .iter()
+            .flat_map(|item| list(item).unwrap())
+            .map(|file| file.unwrap().path())
+            .collect()
     }
 }
 

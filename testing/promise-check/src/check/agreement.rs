@@ -66,8 +66,8 @@ fn compare_counts(jobs: &Shown, counts_result: &Shown) -> Option<String> {
         .map(|row| (get_text(row, "status"), row["job_count"].as_f64().unwrap_or_default()))
         .collect();
     // Only a result that says it is incomplete may lack rows of the other.
-    let has_all = |shown: &Shown, own: &BTreeMap<_, f64>, other: &BTreeMap<_, f64>| {
-        !shown.is_complete || other.iter().all(|(status, count)| own.get(status) >= Some(count))
+    let has_all = |shown: &Shown, item: &BTreeMap<_, f64>, other: &BTreeMap<_, f64>| {
+        !shown.is_complete || other.iter().all(|(status, count)| item.get(status) >= Some(count))
     };
     (!has_all(counts_result, &counts, &expected) || !has_all(jobs, &expected, &counts))
         .then(|| format!("the counts are {counts:?}, and the list has {expected:?}"))

@@ -81,7 +81,9 @@ fn is_note_newer(
         .iter()
         .any(|entry| matches!(entry, Entry::Started { is_confirmed_file_deleted: true, .. }));
     ["edit_note", "touch_note"].contains(&write.mutation.as_str())
-        && (changes.iter().any(|own| own.is_dispatcher && own.commit_index > restore.commit_index)
+        && (changes
+            .iter()
+            .any(|change| change.is_dispatcher && change.commit_index > restore.commit_index)
             || earlier.iter().any(|other| {
                 other.get_key() == write.get_key()
                     && other.commit_index > Some(restore.commit_index)

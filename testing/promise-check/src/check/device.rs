@@ -217,7 +217,7 @@ impl<'a> DeviceChecker<'a> {
         // Verdicts are stored in order, also while no query is open.
         let end_index = index.max(shown.end_index);
         let rejected =
-            sent.iter().rfind(|write| write.rejection_index.is_some_and(|own| own < end_index));
+            sent.iter().rfind(|write| write.rejection_index.is_some_and(|index| index < end_index));
         let confirmed_id = self.confirmed_id;
         let decided_id =
             confirmed_id.max(self.status_watermark).max(rejected.map_or(0, |write| write.id));
@@ -380,7 +380,8 @@ impl<'a> DeviceChecker<'a> {
             Some(Entry::Received { time_ms, .. }) => Some(*time_ms),
             _ => None,
         };
-        let end = end_time_ms.and_then(|own| find_later_commit(self.explainer.oracle, own));
+        let end = end_time_ms
+            .and_then(|end_time_ms| find_later_commit(self.explainer.oracle, end_time_ms));
         let indexes = start..end.unwrap_or(usize::MAX).max(start + 1);
         let timeline = self.explainer.get_timeline(query);
         // The record has a large set only as edits.

@@ -45,7 +45,7 @@ pub fn list_versions(
 }
 
 pub fn get_members(timeline: &Timeline, commit_index: usize) -> &[Row] {
-    list_versions(timeline, commit_index..usize::MAX).next().map_or(&[], |own| &own.1.rows)
+    list_versions(timeline, commit_index..usize::MAX).next().map_or(&[], |version| &version.1.rows)
 }
 
 /// Returns the lowest index in `commit_indexes` whose version explains the rows of `overlay`. With

@@ -138,7 +138,9 @@ fn list_marked_values(line: &Value, rows: &[Row], kind: &str) -> HashSet<(String
     for mark in line["pending_rows"].as_array().into_iter().flatten() {
         let row = rows.get(get_number(&mark["index"]));
         let columns = mark[kind].as_array().into_iter().flatten();
-        values.extend(columns.filter_map(|own| Some((get_row_key(row?), own.as_str()?.into()))));
+        values.extend(
+            columns.filter_map(|column| Some((get_row_key(row?), column.as_str()?.into()))),
+        );
     }
     values
 }

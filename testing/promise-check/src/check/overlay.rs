@@ -166,7 +166,7 @@ impl<'a> Overlay<'a> {
         writes.filter(|write| !self.unreflected.is_rolled_back(write)).flat_map(move |&write| {
             let effects = write.effects.iter().filter(move |effect| effect.key == key);
             let assignments = effects.flat_map(|effect| &effect.assignments);
-            assignments.filter(move |(name, _)| *name == column).map(move |(_, own)| (write, own))
+            assignments.filter(move |(name, _)| *name == column).map(move |(_, item)| (write, item))
         })
     }
 
@@ -187,9 +187,11 @@ impl<'a> Overlay<'a> {
                     let sum = expected.and_then(|value| value.as_f64()).map(|value| value + amount);
                     (sum.map(|sum| ((sum * 1_000.0).round() / 1_000.0).into()), None)
                 }
-                Assignment::Coalesce(value) => {
-                    (expected.map(|own| if own.is_null() { value.clone() } else { own }), None)
-                }
+                Assignment::Coalesce(value) => (
+                    expected
+                        .map(|expected| if expected.is_null() { value.clone() } else { expected }),
+                    None,
+                ),
                 Assignment::Now => (None, Some(!value.is_null())),
                 Assignment::Unspecified => (None, Some(true)),
             };
@@ -231,7 +233,7 @@ impl<'a> Overlay<'a> {
         let is_unknown = self.shown.unknown_values.contains(&(key.into(), column.into()));
         effects.flat_map(|effect| &effect.assignments).any(|(name, assignment)| {
             *name == column
-                && matches!(assignment, Assignment::Coalesce(own) if is_unknown || own == value)
+                && matches!(assignment, Assignment::Coalesce(coalesce) if is_unknown || coalesce == value)
         })
     }
 

@@ -311,7 +311,9 @@ pub fn bound_rejections(writes: &mut [Write], oracle: &Oracle) {
 pub fn find_later_commit(oracle: &Oracle, time_ms: u64) -> Option<usize> {
     let time_us = (time_ms + oracle.clock_tolerance_ms) as i64 * 1_000;
     let mut changes = oracle.database.changes.iter();
-    changes.find(|own| own.transaction.started_at_us > time_us).map(|own| own.commit_index)
+    changes
+        .find(|change| change.transaction.started_at_us > time_us)
+        .map(|change| change.commit_index)
 }
 
 /// Requires the technician's changes that the restore lost to be the next writes in order, and sets

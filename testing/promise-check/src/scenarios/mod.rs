@@ -24,7 +24,7 @@ pub fn run_scenarios(arguments: &Arguments, filter: &str) -> Result<()> {
     scenarios.retain(|(name, _)| name.contains(filter));
     ensure!(!scenarios.is_empty(), "no scenario's name contains {filter:?}");
     let run_scenario = |(name, run): Scenario| {
-        let outcome = Deployment::start(arguments, name).and_then(|mut own| run(&mut own));
+        let outcome = Deployment::start(arguments, name).and_then(|mut item| run(&mut item));
         println!("scenario {name}: {}", if outcome.is_ok() { "passed" } else { "failed" });
         outcome.err().map(|error| format!("\n  {name}: {error:#}"))
     };
@@ -32,7 +32,7 @@ pub fn run_scenarios(arguments: &Arguments, filter: &str) -> Result<()> {
     for batch in scenarios.chunks(THREAD_COUNT) {
         thread::scope(|scope| {
             let handles =
-                Vec::from_iter(batch.iter().map(|&own| scope.spawn(move || run_scenario(own))));
+                Vec::from_iter(batch.iter().map(|&item| scope.spawn(move || run_scenario(item))));
             failures.extend(handles.into_iter().filter_map(join_thread));
         });
     }

@@ -193,8 +193,10 @@ impl GeneratedApplication {
             .expect("the catalog has mutations")
             .clone();
         let name = &*plan.statements[0].rows[0].table.name.name;
-        let table =
-            TABLE_NAMES.iter().position(|own| *own == name).expect("the table is in TABLE_NAMES");
+        let table = TABLE_NAMES
+            .iter()
+            .position(|table_name| *table_name == name)
+            .expect("the table is in TABLE_NAMES");
         let spec = self.tables[table];
         let parameters = plan.parameters.iter().map(|parameter| {
             let chosen = match &*parameter.name {
@@ -217,7 +219,10 @@ impl GeneratedApplication {
         parameters: &[Value],
     ) -> bool {
         let get_argument = |name: &str| {
-            Some(&parameters[plan.parameters.iter().position(|own| &*own.name == name)?])
+            Some(
+                &parameters
+                    [plan.parameters.iter().position(|parameter| &*parameter.name == name)?],
+            )
         };
         let Some((version, id)) = get_argument("version").zip(get_argument("id")) else {
             return true;

@@ -119,7 +119,7 @@ impl<'a> Evaluation<'a> {
     fn get_variable(&self, table: &Table, row: usize, column: Option<usize>) -> Variable {
         let index = self.variables.get_table_index(&table.name.name);
         let stored = &self.variables.tables[index].table;
-        let column = column.map(|own| get_column_index(stored, &table.columns[own].name));
+        let column = column.map(|column| get_column_index(stored, &table.columns[column].name));
         Variable { table: index, row, column }
     }
 
@@ -133,7 +133,8 @@ impl<'a> Evaluation<'a> {
 
     pub fn is_changed(&self, variable: Variable) -> bool {
         let value = self.assignment.get(&variable);
-        value.is_some_and(|own| self.variables.is_edit(self.requirement.database, variable, own))
+        value
+            .is_some_and(|value| self.variables.is_edit(self.requirement.database, variable, value))
     }
 
     fn read_variable(&self, variable: Variable) -> Fact {
@@ -193,11 +194,11 @@ impl<'a> Evaluation<'a> {
         let rows = RefCell::new(Vec::new());
         let scope = RecordingScope {
             parameters,
-            read_column: &|own| {
+            read_column: &|item| {
                 self.read_value(
-                    &statement.rows[own.source].table,
-                    rows.borrow()[own.source],
-                    Some(own.column),
+                    &statement.rows[item.source].table,
+                    rows.borrow()[item.source],
+                    Some(item.column),
                 )
             },
             test_subquery: &|_| Fact::new(Value::Unknown),
@@ -206,7 +207,7 @@ impl<'a> Evaluation<'a> {
         for (index, lookup) in statement.rows.iter().enumerate() {
             let facts = lookup.key.iter().map(|expr| scope.evaluate_expr(expr));
             let (key, reasons): (Vec<_>, Vec<_>) =
-                facts.map(|own| (own.value, own.reasons)).unzip();
+                facts.map(|fact| (fact.value, fact.reasons)).unzip();
             let table =
                 &self.variables.tables[self.variables.get_table_index(&lookup.table.name.name)];
             let Some(row) = table.find_row(&key) else {
@@ -259,7 +260,7 @@ impl<'a> Evaluation<'a> {
     fn evaluate_expr(&self, bindings: &[Binding], expr: &Expr) -> Fact {
         let scope = RecordingScope {
             parameters: self.requirement.parameters,
-            read_column: &|own| self.read_column(bindings, own.source, Some(own.column)),
+            read_column: &|item| self.read_column(bindings, item.source, Some(item.column)),
             test_subquery: &|source| {
                 Fact::any(
                     self.iter_rows(source)
@@ -274,10 +275,10 @@ impl<'a> Evaluation<'a> {
     fn test_condition(&self, bindings: &[Binding], expr: &Expr) -> Fact {
         match expr {
             Expr::And(operands) => {
-                Fact::all(operands.iter().map(|own| self.test_condition(bindings, own)))
+                Fact::all(operands.iter().map(|operand| self.test_condition(bindings, operand)))
             }
             Expr::Or(operands) => {
-                Fact::any(operands.iter().map(|own| self.test_condition(bindings, own)))
+                Fact::any(operands.iter().map(|operand| self.test_condition(bindings, operand)))
             }
             _ => self.evaluate_expr(bindings, expr),
         }
@@ -302,8 +303,9 @@ impl<'a> Evaluation<'a> {
 
     /// Whether the row of `source` passes its link, its filter and, except for the root, its residual.
     fn test_row(&self, bindings: &[Binding], source: usize) -> Fact {
-        let own = &self.requirement.plan.sources[source];
-        let conjuncts = own.filter.iter().chain(own.residual.iter().filter(|_| source > 0));
+        let own_source = &self.requirement.plan.sources[source];
+        let conjuncts =
+            own_source.filter.iter().chain(own_source.residual.iter().filter(|_| source > 0));
         let facts = conjuncts.map(|conjunct| self.test_condition(bindings, conjunct));
         Fact::all([self.test_link(bindings, source)].into_iter().chain(facts))
     }
@@ -314,7 +316,7 @@ impl<'a> Evaluation<'a> {
         let mut bindings = bind_row(&vec![Binding::default(); sources.len()], 0, row);
         let mut facts = vec![self.test_row(&bindings, 0)];
         for source in
-            (1..sources.len()).filter(|&own| self.get_kind(own) != Some(LinkKind::Subquery))
+            (1..sources.len()).filter(|&index| self.get_kind(index) != Some(LinkKind::Subquery))
         {
             let mut partner = None;
             let rows = self.iter_rows(source).inspect(|&row| partner = Some(row));
@@ -323,7 +325,7 @@ impl<'a> Evaluation<'a> {
             bindings[source] = (partner.filter(|_| fact.is_true()), fact.reasons.clone());
             facts.extend((self.get_kind(source) == Some(LinkKind::InnerJoin)).then_some(fact));
         }
-        let residual = sources[0].residual.iter().map(|own| self.test_condition(&bindings, own));
+        let residual = sources[0].residual.iter().map(|item| self.test_condition(&bindings, item));
         let is_match = Fact::all(facts.into_iter().chain(residual));
         (bindings, is_match)
     }
@@ -341,14 +343,14 @@ impl<'a> Evaluation<'a> {
             facts[1 + field].value = hide_value(&facts[1 + field].value);
         }
         let owners =
-            (0..bindings.len()).filter(|&own| self.get_kind(own) != Some(LinkKind::Subquery));
+            (0..bindings.len()).filter(|&index| self.get_kind(index) != Some(LinkKind::Subquery));
         owners.for_each(|owner| self.add_witness_facts(&bindings, owner, &mut facts));
         facts
     }
 
     fn add_witness_facts(&self, bindings: &[Binding], parent: usize, facts: &mut Vec<Fact>) {
-        for (source, own) in self.requirement.plan.sources.iter().enumerate() {
-            let is_child = own
+        for (source, item) in self.requirement.plan.sources.iter().enumerate() {
+            let is_child = item
                 .link
                 .iter()
                 .any(|link| link.parent == parent && link.kind == LinkKind::Subquery);
@@ -366,7 +368,7 @@ impl<'a> Evaluation<'a> {
         let (plan, (bindings, _)) = (self.requirement.plan, self.bind_root(row));
         let (mut values, mut key, mut reasons) =
             (vec![Value::Null; plan.fields.len()], Vec::new(), Vec::new());
-        for index in plan.order.iter().map(|own| own.index) {
+        for index in plan.order.iter().map(|item| item.index) {
             let fact = self.evaluate_expr(&bindings, &plan.fields[index].expr);
             values[index] = fact.value;
             reasons.extend(fact.reasons);
@@ -404,8 +406,8 @@ impl<'a> Evaluation<'a> {
     /// Returns the reasons of each row that lacks the partner which a foreign key of the plan guarantees.
     pub fn list_foreign_key_violations(&self) -> Vec<Vec<Variable>> {
         let (sources, mut violations) = (&self.requirement.plan.sources, Vec::new());
-        for (source, own) in sources.iter().enumerate() {
-            let Some(link) = own.link.as_ref().filter(|link| link.has_foreign_key) else {
+        for (source, item) in sources.iter().enumerate() {
+            let Some(link) = item.link.as_ref().filter(|link| link.has_foreign_key) else {
                 continue;
             };
             for parent in self.iter_rows(link.parent) {

@@ -53,13 +53,15 @@ impl Requirement<'_> {
         let run_query = |database: &Database| {
             let mut run = database.run_query(self.plan, self.parameters);
             for &field in self.plan.hashing.iter().flat_map(|hashing| &hashing.fields) {
-                run.entries.iter_mut().for_each(|own| own[field] = hide_value(&own[field]));
+                run.entries.iter_mut().for_each(|entry| entry[field] = hide_value(&entry[field]));
             }
             run
         };
         let find_entry = |database, key: &[u8]| {
             let mut entries = run_query(database).get_membership(None).0.into_iter();
-            entries.find(|entry| self.plan.get_entry_key(entry).is_ok_and(|own| own == key))
+            entries.find(|entry| {
+                self.plan.get_entry_key(entry).is_ok_and(|entry_key| entry_key == key)
+            })
         };
         let is_returned = |key: &[u8]| {
             edited
@@ -124,11 +126,9 @@ struct Solver<'a> {
 pub fn find_edits(alternatives: &[Vec<Requirement>], samples: &[&Database]) -> Option<Vec<Edit>> {
     let mut solvers = VecDeque::new();
     for has_new_rows in [false, true] {
-        solvers.extend(
-            alternatives
-                .iter()
-                .map(|own| Solver::new(own, Variables::new(own, samples, has_new_rows))),
-        );
+        solvers.extend(alternatives.iter().map(|alternative| {
+            Solver::new(alternative, Variables::new(alternative, samples, has_new_rows))
+        }));
     }
     for _ in 0..PROPOSAL_COUNT_MAX {
         let mut solver = solvers.pop_front()?;
@@ -136,7 +136,7 @@ pub fn find_edits(alternatives: &[Vec<Requirement>], samples: &[&Database]) -> O
         if solver.check_assignment(&assignment) {
             let edits = solver.variables.list_edits(&assignment);
             assert!(
-                solver.requirements.iter().all(|own| own.is_met(&edits)),
+                solver.requirements.iter().all(|requirement| requirement.is_met(&edits)),
                 "{edits:?} is no solution"
             );
             return Some(edits);
@@ -148,8 +148,11 @@ pub fn find_edits(alternatives: &[Vec<Requirement>], samples: &[&Database]) -> O
 
 impl<'a> Solver<'a> {
     fn new(requirements: &'a [Requirement<'a>], variables: Variables) -> Self {
-        let constraints = requirements.iter().map(|own| Constraint::new(own, &variables)).collect();
-        let editable = requirements.iter().find_map(|own| match own.goal {
+        let constraints = requirements
+            .iter()
+            .map(|requirement| Constraint::new(requirement, &variables))
+            .collect();
+        let editable = requirements.iter().find_map(|requirement| match requirement.goal {
             Goal::ChangesOnly(cells) => {
                 Some(cells.iter().filter_map(|cell| variables.find_variable(cell)).collect())
             }
@@ -161,8 +164,12 @@ impl<'a> Solver<'a> {
 
     /// Returns whether `assignment` is a solution, and adds a clause for each violation.
     fn check_assignment(&mut self, assignment: &Assignment) -> bool {
-        let violations = Vec::from_iter(self.constraints.iter().flat_map(|own| {
-            own.list_violations(&Evaluation::new(own.requirement, &self.variables, assignment))
+        let violations = Vec::from_iter(self.constraints.iter().flat_map(|constraint| {
+            constraint.list_violations(&Evaluation::new(
+                constraint.requirement,
+                &self.variables,
+                assignment,
+            ))
         }));
         let is_solution = violations.is_empty();
         violations.into_iter().for_each(|reasons| self.exclude_values(reasons, assignment));
@@ -174,7 +181,7 @@ impl<'a> Solver<'a> {
         (self.clauses.solve_limited(&[]) == lbool::TRUE).then(|| {
             let edits = self.choices.iter().filter_map(|(&variable, choices)| {
                 let choice =
-                    choices.iter().find(|own| self.clauses.value_lit(own.0) == lbool::TRUE);
+                    choices.iter().find(|choice| self.clauses.value_lit(choice.0) == lbool::TRUE);
                 Some((variable, choice?.1.clone()?))
             });
             edits.collect()
@@ -183,7 +190,8 @@ impl<'a> Solver<'a> {
 
     /// Requires one of `reasons` to have another value than in `assignment`.
     fn exclude_values(&mut self, reasons: Vec<Variable>, assignment: &Assignment) {
-        let literals = reasons.into_iter().map(|own| !self.get_literal(own, assignment.get(&own)));
+        let literals =
+            reasons.into_iter().map(|reason| !self.get_literal(reason, assignment.get(&reason)));
         let mut clause = literals.collect();
         self.clauses.add_clause_reuse(&mut clause);
     }
@@ -191,9 +199,10 @@ impl<'a> Solver<'a> {
     fn get_literal(&mut self, variable: Variable, value: Option<&Value>) -> Lit {
         let choices = self.choices.entry(variable).or_insert_with(|| {
             let edits = self.variables.list_values(variable).into_iter().filter(|value| {
-                let is_edit =
-                    |own: &Requirement| self.variables.is_edit(own.database, variable, value);
-                self.editable.as_ref().is_none_or(|own| own.contains(&variable))
+                let is_edit = |requirement: &Requirement| {
+                    self.variables.is_edit(requirement.database, variable, value)
+                };
+                self.editable.as_ref().is_none_or(|editable| editable.contains(&variable))
                     && self.requirements.iter().any(is_edit)
             });
             // The solver prefers to leave a variable unchanged.
@@ -253,12 +262,12 @@ impl<'a> Constraint<'a> {
             }
             Goal::Excludes(key) => {
                 let is_match = evaluation.find_root(key).map(|row| evaluation.test_root(row));
-                violations.extend(is_match.filter(Fact::is_true).map(|own| own.reasons));
+                violations.extend(is_match.filter(Fact::is_true).map(|is_match| is_match.reasons));
             }
             Goal::ChangesOnly(_) => {}
             Goal::Changes(cell) => {
                 let variable = evaluation.variables.find_variable(cell);
-                let is_changed = variable.is_some_and(|own| evaluation.is_changed(own));
+                let is_changed = variable.is_some_and(|variable| evaluation.is_changed(variable));
                 violations.extend((!is_changed).then(|| Vec::from_iter(variable)));
             }
         }
@@ -269,8 +278,8 @@ impl<'a> Constraint<'a> {
         if self.rows[row].is_member {
             let mut pairs = evaluation.list_entry_facts(row).into_iter().zip(&self.rows[row].facts);
             return pairs
-                .find(|(own, original)| own.value != original.value)
-                .map(|own| own.0.reasons);
+                .find(|(candidate, original)| candidate.value != original.value)
+                .map(|pair| pair.0.reasons);
         }
         let is_match = Some(evaluation.test_root(row)).filter(Fact::is_true)?;
         let Some(boundary) = &self.boundary else { return Some(is_match.reasons) };

@@ -65,7 +65,11 @@ impl CandidateTable {
     fn add_row(&mut self, key: Vec<Value>, mut values: Vec<Value>) -> &mut CandidateRow {
         let index = self.find_row(&key).unwrap_or(self.rows.len());
         if index == self.rows.len() {
-            self.table.key.iter().zip(&key).for_each(|(&column, own)| values[column] = own.clone());
+            self.table
+                .key
+                .iter()
+                .zip(&key)
+                .for_each(|(&column, item)| values[column] = item.clone());
             self.rows.push(CandidateRow { key, template: values.into(), is_reserved: false });
         }
         &mut self.rows[index]
@@ -99,8 +103,8 @@ impl CandidateTable {
                         .collect()
                 }
                 Type::Numeric(_) => (-2..=20)
-                    .filter_map(|own| {
-                        cast_value(Value::Int(own), &Type::Int4, &column.value_type).ok()
+                    .filter_map(|index| {
+                        cast_value(Value::Int(index), &Type::Int4, &column.value_type).ok()
                     })
                     .collect(),
                 Type::Text(_) => vec![Value::Text("other".into())],
@@ -130,7 +134,9 @@ impl Variables {
             .iter_table_names()
             .map(|name| CandidateTable::new(name, samples, has_new_rows));
         let mut variables = Self { tables: tables.collect() };
-        for &(plan, parameters) in requirements.iter().flat_map(|own| &own.mutations) {
+        for &(plan, parameters) in
+            requirements.iter().flat_map(|requirement| &requirement.mutations)
+        {
             for statement in &plan.statements {
                 let (target, scope) = (&statement.rows[0], RowScope { row: &[], parameters });
                 let key = target.key.iter().map(|expr| expr.evaluate(&scope).ok());
@@ -151,14 +157,17 @@ impl Variables {
     }
 
     pub fn get_table_index(&self, name: &str) -> usize {
-        let index = self.tables.iter().position(|own| &*own.table.name.name == name);
+        let index = self.tables.iter().position(|table| &*table.table.name.name == name);
         index.unwrap_or_else(|| panic!("the samples have no table {name}"))
     }
 
     pub fn find_variable(&self, cell: &Cell) -> Option<Variable> {
         let table = self.get_table_index(&cell.table);
-        let column =
-            self.tables[table].table.columns.iter().position(|own| own.name == cell.column)?;
+        let column = self.tables[table]
+            .table
+            .columns
+            .iter()
+            .position(|column| column.name == cell.column)?;
         Some(Variable { table, row: self.tables[table].find_row(&cell.key)?, column: Some(column) })
     }
 

@@ -48,46 +48,49 @@ pub(crate) fn find_key_list(
     };
     // Whether the statement has one row if each of `lists` has one value.
     let has_one_row = |mut guard: Guard, lists: &[ListCondition]| {
-        guard.conjuncts.extend(lists.iter().map(|own| equate_with_parameter(own.operand.clone())));
+        guard
+            .conjuncts
+            .extend(lists.iter().map(|list| equate_with_parameter(list.operand.clone())));
         let is_target_single = guard.has_unique_target();
         match has_target {
             true => is_target_single,
-            false => guard.relations[..from.len()].iter().all(|own| own.is_single),
+            false => guard.relations[..from.len()].iter().all(|relation| relation.is_single),
         }
     };
     let list_conditions = |guard: &Guard| {
-        Vec::from_iter(guard.conjuncts.iter().filter_map(|own| read_list(own, parameters)))
+        Vec::from_iter(
+            guard.conjuncts.iter().filter_map(|conjunct| read_list(conjunct, parameters)),
+        )
     };
     if has_one_row(create_guard(true), &[]) {
         return None;
     }
     let lists = list_conditions(&create_guard(true));
     // Two keys of a joined table can lead to the same target.
-    let is_target_column = |own: &ListCondition| {
-        matches!(own.operand.kind, NodeKind::Column(_))
-            && list_columns(&own.operand)
+    let is_target_column = |condition: &ListCondition| {
+        matches!(condition.operand.kind, NodeKind::Column(_))
+            && list_columns(&condition.operand)
                 .iter()
-                .all(|own| !has_target || own.0 == TARGET.to_string())
+                .all(|column| !has_target || column.0 == TARGET.to_string())
     };
-    let countable = lists.iter().filter(|own| {
-        is_target_column(own) && has_one_row(create_guard(true), std::slice::from_ref(own))
+    let countable = lists.iter().filter(|list| {
+        is_target_column(list) && has_one_row(create_guard(true), std::slice::from_ref(list))
     });
     if let [ListCondition { parameters: Some(indexes), .. }] = Vec::from_iter(countable)[..] {
         return Some(KeyList::Countable(indexes.clone()));
     }
     let lists = list_conditions(&create_guard(false));
-    let has_array = outline.parameter_uses.iter().any(|own| {
-        let parameter = &parameters[own.parameter];
+    let has_array = outline.parameter_uses.iter().any(|parameter_use| {
+        let parameter = &parameters[parameter_use.parameter];
         !parameter.is_claim && matches!(parameter.value_type, Type::Array(_))
     });
     // The tree does not show a subquery that has a function in FROM.
     let mut guard = create_guard(false);
     let has_hidden_list = has_array
         && has_target
-        && guard
-            .conjuncts
-            .iter()
-            .any(|own| own.contains(|own| matches!(own, NodeKind::Unsupported(_))));
+        && guard.conjuncts.iter().any(|conjunct| {
+            conjunct.contains(|character| matches!(character, NodeKind::Unsupported(_)))
+        });
     if has_hidden_list {
         let target = &outline.relations[TARGET];
         let names = target.compared_columns.iter().chain(&target.indirect_columns);
@@ -113,7 +116,7 @@ fn read_list(condition: &Node, parameters: &[Parameter]) -> Option<ListCondition
             (name == "unnest").then_some((operand, Vec::from_iter(arrays), true))?
         }
         NodeKind::Or(alternatives) => {
-            let sides = alternatives.iter().map(|own| match &own.kind {
+            let sides = alternatives.iter().map(|alternative| match &alternative.kind {
                 NodeKind::Compare(CompareOperator::Equal, left, right) => {
                     Some(if left.list_columns().is_empty() { (right, left) } else { (left, right) })
                 }
@@ -121,14 +124,15 @@ fn read_list(condition: &Node, parameters: &[Parameter]) -> Option<ListCondition
             });
             let sides = sides.collect::<Option<Vec<_>>>()?;
             let fingerprint = sides[0].0.format_fingerprint();
-            let has_one_operand = sides.iter().all(|own| own.0.format_fingerprint() == fingerprint);
+            let has_one_operand =
+                sides.iter().all(|side| side.0.format_fingerprint() == fingerprint);
             has_one_operand
-                .then(|| (&**sides[0].0, sides.iter().map(|own| &**own.1).collect(), false))?
+                .then(|| (&**sides[0].0, sides.iter().map(|side| &**side.1).collect(), false))?
         }
         _ => return None,
     };
     let is_argument = |kind: &NodeKind| matches!(kind, NodeKind::Parameter(index) if !parameters[*index].is_claim);
-    if !values.iter().any(|own| own.contains(is_argument)) {
+    if !values.iter().any(|value| value.contains(is_argument)) {
         return None;
     }
     let (values, is_array) = match &strip_casts(values[0]).kind {

@@ -101,7 +101,7 @@ impl Application {
         let [queries, mutations] = files.map(|text| {
             let refused = split_definitions(&text)
                 .into_iter()
-                .filter(|own| expected_refusals.contains(&&*own.name));
+                .filter(|item| expected_refusals.contains(&&*item.name));
             refused.fold(text, |text, definition| text.replace(&definition.sql, ""))
         });
         (self.queries, self.mutations) =
@@ -158,15 +158,15 @@ impl Application {
             &self.catalog.as_ref().unwrap().find_mutation(&mutation.name).unwrap().statements;
         let statements =
             bind_statements(mutation, values).into_iter().zip(plans).map(|(sql, plan)| {
-                let may_skip = plan.conflict.as_ref().is_some_and(|own| !own.is_update);
+                let may_skip = plan.conflict.as_ref().is_some_and(|conflict| !conflict.is_update);
                 json!({"sql": sql, "needs_row": plan.row_count != Some(RowCount::Any) && !may_skip})
             });
         Write {
             text: values["title"].as_str().unwrap().to_owned(),
             sql: format!("try_write({})", quote_literal(&Json::from_iter(statements).to_string())),
-            is_unresolved: plans
-                .iter()
-                .any(|own| own.filter.is_some() || own.conflict.is_some() || own.rows.is_empty()),
+            is_unresolved: plans.iter().any(|plan| {
+                plan.filter.is_some() || plan.conflict.is_some() || plan.rows.is_empty()
+            }),
         }
     }
 
@@ -218,7 +218,7 @@ pub fn find_order(sql: &str) -> Option<&str> {
 fn break_ties(sql: &str) -> String {
     let Some(order) = find_order(sql) else { return sql.to_owned() };
     let (head, limit) =
-        sql.split_at(sql.len() - order.find(" limit ").map_or(0, |own| order.len() - own));
+        sql.split_at(sql.len() - order.find(" limit ").map_or(0, |item| order.len() - item));
     // A device orders the ties of a UNION by branch, which the third column names where there are any.
     format!("{head}, 1{}{limit}", if sql.contains(" as kind ") { ", 3" } else { "" })
 }

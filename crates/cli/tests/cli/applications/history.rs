@@ -213,12 +213,12 @@ impl History {
         for (index, query) in self.application.queries.iter().enumerate() {
             let events = self.device.events[start..]
                 .iter()
-                .filter(|own| own["query"] == *query.name && own["status"] != "loading");
+                .filter(|event| event["query"] == *query.name && event["status"] != "loading");
             let is_held = self.held_names.contains(&query.name);
             let last_event = self.device.get_result(&query.name);
             let is_ordered =
                 find_order(&rewrite_parameters(&query.sql).unwrap().statements[0]).is_some();
-            for (event, is_last) in events.map(|own| (own, false)).chain([(last_event, true)]) {
+            for (event, is_last) in events.map(|event| (event, false)).chain([(last_event, true)]) {
                 let step = ResultStep {
                     writes,
                     is_ordered,
@@ -229,7 +229,9 @@ impl History {
                     ..read_step(event, &results.confirmed[index], &results.expected[index])
                 };
                 let previous = &mut self.previous[index];
-                if !is_last && previous.as_ref().is_some_and(|own| own.shown == step.shown) {
+                if !is_last
+                    && previous.as_ref().is_some_and(|previous| previous.shown == step.shown)
+                {
                     continue;
                 }
                 let rows = event["rows"].to_string();
@@ -274,13 +276,13 @@ fn read_step(event: &Json, confirmed: &[Json], expected: &[Json]) -> ResultStep 
     };
     let [mut shown, confirmed, expected] =
         lists.map(|rows| Vec::from_iter(rows.iter().map(read_row)));
-    let find_column = |name: &str| names.iter().position(|own| *own == name);
+    let find_column = |name: &str| names.iter().position(|candidate| *candidate == name);
     for marks in event["pending_rows"].as_array().unwrap() {
         let [unknown, predicted] = ["unknown_columns", "predicted_columns"].map(|member| {
             // No migration runs here, so a default must be exact.
             let defaults = marks["default_columns"].as_array().unwrap();
             let names =
-                marks[member].as_array().unwrap().iter().filter(|own| !defaults.contains(own));
+                marks[member].as_array().unwrap().iter().filter(|array| !defaults.contains(array));
             names.map(|name| find_column(name.as_str().unwrap()).unwrap() as u32).collect()
         });
         let row = &mut shown[marks["index"].as_u64().unwrap() as usize];

@@ -26,7 +26,7 @@ fn encryption_and_a_change_of_key_survive_kills_and_leave_no_plaintext() {
             |bytes| {
                 bytes
                     .windows(16)
-                    .any(|own| own == &CAPTION.as_bytes()[..16] || own == &file.content[..16])
+                    .any(|pair| pair == &CAPTION.as_bytes()[..16] || pair == &file.content[..16])
             },
         )
     };

@@ -16,8 +16,8 @@ fn add_slow_node(cluster: &mut Cluster, wrapper: &[String], url: Option<String>)
         (config.public_url, config.attachments.url) = (Some(format!("ws://127.0.0.1:{port}")), url);
     });
     proxy
-        .inspect(|own| {
-            own.set_link(SlowLink { bits_per_s: Some(LINK_BITS_PER_S), ..SlowLink::default() })
+        .inspect(|proxy| {
+            proxy.set_link(SlowLink { bits_per_s: Some(LINK_BITS_PER_S), ..SlowLink::default() })
         })
         .unwrap()
 }

@@ -98,7 +98,9 @@ impl RawConnection {
     #[track_caller]
     pub fn receive_update(&mut self, id: SubscriptionId) -> MembershipUpdate {
         self.receive(|message| match message {
-            ServerMessage::Checkpoint(own) => own.updates.iter().find(|u| u.id == id).cloned(),
+            ServerMessage::Checkpoint(checkpoint) => {
+                checkpoint.updates.iter().find(|u| u.id == id).cloned()
+            }
             _ => None,
         })
     }

@@ -6,7 +6,7 @@ use muster_protocol::{ClientMessage, ErrorCode, PushReply, ServerMessage};
 use super::fixture::{Fixture, VIEW_MEMORY_MB};
 use crate::harness::*;
 
-/// The counter of the first device of a case. Those below it are the bystanders'.
+/// The counter of the first device of a case. Those below it are the unrelated_devices'.
 const FIRST_COUNTER_ID: i64 = 10;
 
 fn insert_items(fixture: &Fixture, row_count: usize, owner_count: usize, body_sql: &str) {
@@ -62,13 +62,13 @@ fn wait_for_backend(fixture: &Fixture, wait_event: &str) {
 }
 
 pub fn do_nothing(fixture: &Fixture) {
-    fixture.serve_bystanders(3, || {});
+    fixture.serve_unrelated_devices(3, || {});
 }
 
 pub fn lock_table(fixture: &Fixture) {
     let (mut devices, locker) = (fixture.connect_devices(20), fixture.connect_to_database());
     locker.run_sql("BEGIN; LOCK items");
-    fixture.serve_bystanders(5, || {
+    fixture.serve_unrelated_devices(5, || {
         for (owner_id, device) in (1..).zip(&mut devices) {
             subscribe(fixture, device, "item_count", [Value::Int(owner_id)]);
         }
@@ -88,7 +88,7 @@ pub fn time_out_writes(fixture: &Fixture) {
          FOR EACH ROW WHEN (NEW.id >= {FIRST_COUNTER_ID}) EXECUTE FUNCTION wait_for_event()"
     ));
     push_until_committed(fixture, 30, |start_pushes| {
-        fixture.serve_bystanders(12, || {
+        fixture.serve_unrelated_devices(12, || {
             start_pushes();
             wait_for_backend(fixture, "PgSleep");
         });
@@ -101,7 +101,7 @@ pub fn lock_rows(fixture: &Fixture) {
     locker
         .run_sql(&format!("BEGIN; SELECT FROM counters WHERE id >= {FIRST_COUNTER_ID} FOR UPDATE"));
     push_until_committed(fixture, 100, move |start_pushes| {
-        fixture.serve_bystanders(8, || {
+        fixture.serve_unrelated_devices(8, || {
             start_pushes();
             wait_for_backend(fixture, "transactionid");
         });
@@ -114,7 +114,7 @@ pub fn run_slow_queries(fixture: &Fixture) {
     insert_items(fixture, 1_000_000, 100, "'Item ' || n");
     let mut device = fixture.connect_device("searcher");
     let patterns = create_patterns(0, 1000);
-    fixture.serve_bystanders(8, || subscribe(fixture, &mut device, "item_search", patterns));
+    fixture.serve_unrelated_devices(8, || subscribe(fixture, &mut device, "item_search", patterns));
 }
 
 pub fn shrink_count(fixture: &Fixture) {
@@ -122,7 +122,7 @@ pub fn shrink_count(fixture: &Fixture) {
     let mut device = fixture.connect_device("counter");
     subscribe(fixture, &mut device, "item_count", [Value::Int(1)]);
     receive_updates(&mut device, 1);
-    fixture.serve_bystanders(0, || {
+    fixture.serve_unrelated_devices(0, || {
         fixture.cluster.run_sql("UPDATE items SET owner_id = 2 WHERE id <= 200000");
         receive_updates(&mut device, 1);
     });
@@ -136,7 +136,7 @@ pub fn update_abandoned_searches(fixture: &Fixture) {
     wait_until("the devices have left", || {
         fixture.cluster.nodes[0].read_metric("muster_sessions") == 0.0
     });
-    fixture.serve_bystanders(2, || {
+    fixture.serve_unrelated_devices(2, || {
         insert_items(fixture, 10_000, 100, "'Item ' || n");
         fixture.cluster.run_sql("UPDATE items SET body = body || '!'");
     });
@@ -146,7 +146,7 @@ fn run_bulk_statement(fixture: &Fixture, sql: &str) {
     insert_items(fixture, 1_000_000, 50, "'Item ' || n");
     let mut device = fixture.connect_device("counter");
     subscribe(fixture, &mut device, "item_count", [Value::Int(100)]);
-    fixture.serve_bystanders(0, || _ = fixture.cluster.run_sql(sql));
+    fixture.serve_unrelated_devices(0, || _ = fixture.cluster.run_sql(sql));
 }
 
 pub fn update_rows(fixture: &Fixture) {
@@ -163,7 +163,7 @@ pub fn purge_rows(fixture: &Fixture) {
 
 pub fn insert_unpublished_rows(fixture: &Fixture) {
     let sql = "INSERT INTO events SELECT generate_series(1, 5000000)";
-    fixture.serve_bystanders(0, || _ = fixture.cluster.run_sql(sql));
+    fixture.serve_unrelated_devices(0, || _ = fixture.cluster.run_sql(sql));
 }
 
 pub fn drop_replication_during_transaction(fixture: &Fixture) {
@@ -172,14 +172,14 @@ pub fn drop_replication_during_transaction(fixture: &Fixture) {
     let sql = "SELECT count(*) > 1 OR NOT bool_or(temporary) FROM pg_replication_slots";
     fixture.cluster.wait_for_sql(sql, "t");
     let sql = "SELECT pg_terminate_backend(pid) FROM pg_stat_replication";
-    fixture.serve_bystanders(2, || _ = fixture.cluster.run_sql(sql));
+    fixture.serve_unrelated_devices(2, || _ = fixture.cluster.run_sql(sql));
 }
 
 pub fn join_wide_rows(fixture: &Fixture) {
     insert_items(fixture, 500_000, 1, "repeat('x', 4000)");
     let mut device = fixture.connect_device("joiner");
     let memory_mb = fixture.get_peak_memory_mb();
-    fixture.serve_bystanders(0, || {
+    fixture.serve_unrelated_devices(0, || {
         subscribe(fixture, &mut device, "owned_items", [Value::Int(1)]);
         assert_contains(&device.receive_subscription_error().1.message, "limits.view_size_mb");
     });
@@ -191,7 +191,7 @@ pub fn subscribe_at_once(fixture: &Fixture) {
     insert_items(fixture, 200_000, 40, "repeat('x', 4000)");
     let mut devices = fixture.connect_devices(40);
     let mut served_count = 0;
-    fixture.serve_bystanders(0, || {
+    fixture.serve_unrelated_devices(0, || {
         for (owner_id, device) in (1..).zip(&mut devices) {
             subscribe(fixture, device, "owned_items", [Value::Int(owner_id)]);
         }

@@ -8,7 +8,7 @@ use muster_postgres::Client;
 use muster_protocol::{PushedMutation, Subscription};
 use tokio::runtime::Runtime;
 
-use super::bystanders;
+use super::unrelated_devices;
 use crate::harness::*;
 
 pub const VIEW_MEMORY_MB: usize = 256;
@@ -121,10 +121,10 @@ impl Fixture {
 
     /// Has unrelated devices see changes, write and open queries while `action` runs, and once more
     /// afterwards. In the benchmark they continue for at least `duration_s`.
-    pub fn serve_bystanders(&self, duration_s: u64, action: impl FnOnce()) {
+    pub fn serve_unrelated_devices(&self, duration_s: u64, action: impl FnOnce()) {
         let duration = Duration::from_secs(if self.is_benchmark { duration_s } else { 0 });
         let start_s = self.read_decoding_seconds();
-        let delays = bystanders::measure_delays(self, duration, action);
+        let delays = unrelated_devices::measure_delays(self, duration, action);
         let decoding_s = (self.read_decoding_seconds() - start_s).max(0.0);
         *self.delays.lock().unwrap() = format!("{delays}; decoding {decoding_s:.1} s");
     }

@@ -15,7 +15,9 @@ pub fn quote_bigints(line: &mut Json, catalog: Option<&Catalog>) {
     }
     let plan = catalog.and_then(|catalog| catalog.find_mutation(line["mutation"].as_str()?));
     let parameters = plan.into_iter().flat_map(|plan| &plan.parameters);
-    for parameter in parameters.filter(|own| *own.value_type.get_scalar_type() == Type::Int8) {
+    for parameter in
+        parameters.filter(|parameter| *parameter.value_type.get_scalar_type() == Type::Int8)
+    {
         line["args"].get_mut(&*parameter.name).into_iter().for_each(quote_integers);
     }
 }

@@ -29,7 +29,9 @@ impl JavaScriptAdapter {
     ) {
         match output {
             Output::Event(Event::Notification(changes)) => {
-                for change in changes.iter().filter_map(|own| self.formatter.format_change(own)) {
+                for change in
+                    changes.iter().filter_map(|change| self.formatter.format_change(change))
+                {
                     let mut line = json!({"event": "notification"});
                     line["change"] = change;
                     lines.push(line.to_string());

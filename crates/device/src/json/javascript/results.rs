@@ -87,7 +87,7 @@ fn get_size_bound(json: &Json) -> usize {
         Json::String(text) => get_text_size(text),
         Json::Array(elements) => 3 + elements.iter().map(get_size_bound).sum::<usize>(),
         Json::Object(members) => {
-            let sizes = members.iter().map(|(key, own)| get_text_size(key) + get_size_bound(own));
+            let sizes = members.iter().map(|(key, item)| get_text_size(key) + get_size_bound(item));
             3 + sizes.sum::<usize>()
         }
         _ => 25,
@@ -177,10 +177,10 @@ pub fn protect_numbers(json: &mut Json, keeps_zeros: bool) {
             }
         }
         Json::Array(elements) => {
-            elements.iter_mut().for_each(|own| protect_numbers(own, keeps_zeros))
+            elements.iter_mut().for_each(|element| protect_numbers(element, keeps_zeros))
         }
         Json::Object(members) => {
-            members.values_mut().for_each(|own| protect_numbers(own, keeps_zeros))
+            members.values_mut().for_each(|member| protect_numbers(member, keeps_zeros))
         }
         _ => {}
     }

@@ -101,19 +101,20 @@ pub fn convert_store(
     }
     let keys: Vec<_> = key.into_iter().chain(previous_key).collect();
     let find_key = |id: Option<KeyId>| {
-        id.map(|id| keys.iter().copied().find(|own| own.id == id).ok_or(Error::WrongEncryptionKey))
+        id.map(|id| keys.iter().copied().find(|key| key.id == id).ok_or(Error::WrongEncryptionKey))
             .transpose()
     };
     let slots = [load_slot(files, 0)?, load_slot(files, 1)?];
     let is_saved = |id| {
         (slots.iter()).all(|slot| {
-            slot.as_ref().is_some_and(|(own, _)| own.is_finished() && own.target_id == id)
+            slot.as_ref()
+                .is_some_and(|(candidate, _)| candidate.is_finished() && candidate.target_id == id)
         })
     };
     let newest = slots.iter().flatten().max_by_key(|(record, _)| record.sequence);
     let mut record = newest.map(|(record, _)| record.clone()).unwrap_or_default();
     let stored_id = match newest {
-        _ if is_store_empty(files)? => key.map(|own| own.id),
+        _ if is_store_empty(files)? => key.map(|key| key.id),
         Some((_, chunk)) if !record.is_finished() => {
             let (source, target) = (find_key(record.source_id)?, find_key(Some(record.target_id))?);
             let suffix = ENCRYPTED_SUFFIXES[record.file_index];
@@ -229,7 +230,8 @@ mod tests {
 
     impl StoreFiles for MemoryFiles {
         fn read_at(&mut self, suffix: &str, bytes: &mut [u8], offset: u64) -> Result<usize, Error> {
-            let content = self.contents.get(suffix).and_then(|own| own.get(offset as usize..));
+            let content =
+                self.contents.get(suffix).and_then(|content| content.get(offset as usize..));
             Ok(std::io::Read::read(&mut content.unwrap_or_default(), bytes).unwrap())
         }
 

@@ -47,7 +47,7 @@ pub fn unlock_store(
     let absolute_path = std::path::absolute(store_path).map_err(convert_error)?;
     let store = Arc::new(UnlockedStore { absolute_path, key });
     let mut stores = UNLOCKED_STORES.lock().expect("no holder panics");
-    stores.retain(|own| own.strong_count() > 0);
+    stores.retain(|store| store.strong_count() > 0);
     stores.push(Arc::downgrade(&store));
     Ok(Some(store))
 }
@@ -139,7 +139,7 @@ impl StoreFiles for DiskFiles<'_> {
         // A power loss must not remove the key file, which this process or a killed one has created.
         if cfg!(unix) && !std::mem::replace(&mut self.is_directory_synced, true) {
             let path = self.resolve_path(KEY_SUFFIX).with_file_name(".");
-            File::open(path).and_then(|own| own.sync_all()).map_err(convert_error)?;
+            File::open(path).and_then(|item| item.sync_all()).map_err(convert_error)?;
         }
         Ok(())
     }

@@ -71,7 +71,9 @@ fn put_row(database: &mut Database, table_name: &str, words: &[&str]) -> Option<
 fn parse_key(database: &Database, table_name: &str, words: &[&str]) -> Option<Vec<Value>> {
     let table = database.get_table(table_name);
     let columns = table.key.iter().map(|&index| &table.columns[index]);
-    columns.map(|own| parse_value(&own.value_type, find_argument(words, &own.name)?)).collect()
+    columns
+        .map(|column| parse_value(&column.value_type, find_argument(words, &column.name)?))
+        .collect()
 }
 
 /// The key of the row, and the values that `change` sets.
@@ -127,12 +129,14 @@ fn format_application(application: &GeneratedApplication) -> Vec<String> {
         format!("table t{index}{}{nullable}", key.unwrap_or_default())
     });
     let definitions = application.queries_sql.split_terminator(";\n\n");
-    let queries = definitions.filter(|own| !own.starts_with("-- name: all_")).map(|definition| {
-        let name = definition.lines().next().unwrap().trim_start_matches("-- name: ");
-        let plan = application.catalog.find_query(name).unwrap();
-        let kind = if plan.hashing.is_some() { "hashed_query" } else { "query" };
-        format!("{kind} {name} {}", definition.lines().last().unwrap())
-    });
+    let queries = definitions.filter(|definition| !definition.starts_with("-- name: all_")).map(
+        |definition| {
+            let name = definition.lines().next().unwrap().trim_start_matches("-- name: ");
+            let plan = application.catalog.find_query(name).unwrap();
+            let kind = if plan.hashing.is_some() { "hashed_query" } else { "query" };
+            format!("{kind} {name} {}", definition.lines().last().unwrap())
+        },
+    );
     tables.chain(queries).collect()
 }
 
@@ -186,8 +190,8 @@ impl History {
             Step::SetOpen(name, false) => format!("close {name}"),
             Step::Write(plan, values) => {
                 let arguments = (plan.parameters.iter().zip(values))
-                    .filter(|(own, _)| !own.is_claim && &*own.name != "tag")
-                    .map(|(own, value)| format_argument(&own.name, &own.value_type, value));
+                    .filter(|(candidate, _)| !candidate.is_claim && &*candidate.name != "tag")
+                    .map(|(item, value)| format_argument(&item.name, &item.value_type, value));
                 format!("write {}{}", plan.name, String::from_iter(arguments))
             }
             Step::Decide { is_rejected: true } => "reject".to_owned(),
@@ -278,7 +282,8 @@ impl History {
     fn has_valid_foreign_keys(&self) -> bool {
         let truth = self.compute_truth(self.versions.len() - 1, &self.get_writes(), None);
         let plans = self.device.queries.values().map(|query| &query.plan);
-        let mut sources = plans.flat_map(|plan| plan.sources.iter().map(move |own| (plan, own)));
+        let mut sources =
+            plans.flat_map(|plan| plan.sources.iter().map(move |source| (plan, source)));
         sources.all(|(plan, source)| {
             let Some(link) = source.link.as_ref().filter(|link| link.has_foreign_key) else {
                 return true;

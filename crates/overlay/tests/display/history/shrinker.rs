@@ -73,8 +73,9 @@ pub fn describe_failure(seed: u64) -> String {
         return format!("{script}\n# {outcome:?}");
     };
     loop {
-        let shrunk =
-            shrink_steps(lines.clone(), |own| find_violated_rule(&workload, own) == Some(rule));
+        let shrunk = shrink_steps(lines.clone(), |candidate| {
+            find_violated_rule(&workload, candidate) == Some(rule)
+        });
         if std::mem::replace(&mut lines, shrunk) == lines {
             break;
         }

@@ -75,7 +75,8 @@ impl History {
                 let ids = Vec::from_iter(ids.filter(|id| !lagging_ids.contains(id)));
                 self.checkpoint_versions.push(self.versions.len() - 1);
                 self.device.apply_checkpoint(&self.server, &ids);
-                self.hold_count += self.device.queries.values().filter(|own| own.is_held).count();
+                self.hold_count +=
+                    self.device.queries.values().filter(|query| query.is_held).count();
                 self.record_line(|History { device, .. }| {
                     let held = device.queries.values().filter(|query| query.is_held);
                     format!(
@@ -136,10 +137,10 @@ impl History {
             |row: &Option<RowValues>, index: usize| row.as_ref().map(|row| row[index].clone());
         (database.get_table(table).columns.iter().enumerate())
             .filter(|(index, _)| get_value(&change.old, *index) != get_value(&change.new, *index))
-            .map(|(_, own)| Cell {
+            .map(|(_, item)| Cell {
                 table: table.clone(),
                 key: key.clone(),
-                column: own.name.clone(),
+                column: item.name.clone(),
             })
             .collect()
     }

@@ -147,19 +147,19 @@ impl History {
         };
         self.device.queries.values().find(|other| {
             let other_root = &other.plan.sources[0];
-            let Some(confirmed) = other.confirmed.as_ref().filter(|own| own.progress.ordinal == self.device.ordinal && other.device_plan.sources[0].table.name == root.table.name && !other.is_paged) else { return false };
+            let Some(confirmed) = other.confirmed.as_ref().filter(|confirmed| confirmed.progress.ordinal == self.device.ordinal && other.device_plan.sources[0].table.name == root.table.name && !other.is_paged) else { return false };
             let is_unassigned = |table: &Table, conjunct: &Expr| !self.is_assigned(confirmed.progress.watermark, table, key, &get_column_names(table, conjunct));
             let Some(entry) = confirmed.entries.get(key) else {
                 return confirmed.is_exhaustive
                     && other.plan.sources.len() == 1
                     && !self.is_assigned(confirmed.progress.watermark, &root.table, key, &[])
                     && other_root.filter.iter().all(|conjunct| {
-                        is_unassigned(&other_root.table, conjunct) && root.filter.iter().any(|own| describe(query, own) == describe(other, conjunct))
+                        is_unassigned(&other_root.table, conjunct) && root.filter.iter().any(|candidate| describe(query, candidate) == describe(other, conjunct))
                     });
             };
             let entry = decode_row(entry).unwrap();
             let find_value = |name: &str| {
-                let is_column = |field: &muster_plan::Field| matches!(field.expr, Expr::Column(own) if own.source == 0 && &*other_root.table.columns[own.column].name == name);
+                let is_column = |field: &muster_plan::Field| matches!(field.expr, Expr::Column(column) if column.source == 0 && &*other_root.table.columns[column.column].name == name);
                 other.plan.fields.iter().position(is_column).map_or(Value::Unknown, |index| entry[index].clone())
             };
             let row: Vec<Value> = root.table.columns.iter().map(|column| find_value(&column.name)).collect();

@@ -24,12 +24,13 @@ struct Inspector<'a> {
 }
 
 pub(super) fn list_ambiguities(catalog: &Catalog, query: &ComposedQuery) -> Vec<Construct> {
-    let reads_json_text =
-        list_block_exprs(&query.block).iter().any(|own| own.contains(reads_json_text));
+    let reads_json_text = list_block_exprs(&query.block)
+        .iter()
+        .any(|block_expr| block_expr.contains(reads_json_text));
     let mut inspector = Inspector { catalog, query, reads_json_text, constructs: Vec::new() };
     inspector.inspect_block(&query.block);
     for plan in catalog.iter_parts(&query.name).filter(|_| reads_json_text) {
-        for field in plan.fields.iter().filter(|own| own.expr.contains(is_json_object)) {
+        for field in plan.fields.iter().filter(|field| field.expr.contains(is_json_object)) {
             inspector.add_construct(ROW_TEXT, format_fingerprint(plan, &field.expr));
         }
     }
@@ -39,8 +40,8 @@ pub(super) fn list_ambiguities(catalog: &Catalog, query: &ComposedQuery) -> Vec<
 /// Whether `block` or a block inside it has both a subquery and a condition for the device.
 pub(super) fn has_subquery_filter(block: &Block) -> bool {
     (block.filter.is_some() && !block.subqueries.is_empty())
-        || block.subqueries.iter().any(|own| has_subquery_filter(&own.block))
-        || matches!(&block.input, BlockInput::Union(own) if own.iter().any(has_subquery_filter))
+        || block.subqueries.iter().any(|subquery| has_subquery_filter(&subquery.block))
+        || matches!(&block.input, BlockInput::Union(union) if union.iter().any(has_subquery_filter))
 }
 
 impl<'a> Inspector<'a> {
@@ -50,7 +51,7 @@ impl<'a> Inspector<'a> {
 
     fn find_plan(&self, input: &BlockInput) -> Option<&'a QueryPlan> {
         let part = &self.query.parts[find_matched_part(input)?];
-        self.catalog.find_query(&part.queries[0].0).map(|own| &**own)
+        self.catalog.find_query(&part.queries[0].0).map(|query| &**query)
     }
 
     /// The field of a part of which `expr` in `block` is the value or the rank.
@@ -72,15 +73,17 @@ impl<'a> Inspector<'a> {
     fn inspect_block(&mut self, block: &Block) {
         self.inspect_input(&block.input);
         let has_empty_default =
-            list_block_exprs(block).iter().any(|own| own.contains(is_array_default));
-        for subquery in block.subqueries.iter().map(|own| &own.block) {
+            list_block_exprs(block).iter().any(|block_expr| block_expr.contains(is_array_default));
+        for subquery in block.subqueries.iter().map(|subquery| &subquery.block) {
             self.inspect_block(subquery);
             if has_empty_default {
                 self.inspect_array_subquery(subquery);
             }
         }
-        let aggregates = block.grouping.iter().flat_map(|own| &own.aggregates);
-        for aggregate in aggregates.filter(|own| own.function == AggregateFunction::Json) {
+        let aggregates = block.grouping.iter().flat_map(|item| &item.aggregates);
+        for aggregate in
+            aggregates.filter(|aggregate| aggregate.function == AggregateFunction::Json)
+        {
             self.inspect_json_aggregate(block, aggregate);
         }
         // A merged subquery leaves its order to the block, unless that has one or has DISTINCT.
@@ -101,7 +104,7 @@ impl<'a> Inspector<'a> {
         match input {
             BlockInput::Part(_) | BlockInput::EmptyRow => {}
             BlockInput::Union(branches) => {
-                branches.iter().for_each(|own| self.inspect_block(own));
+                branches.iter().for_each(|branch| self.inspect_block(branch));
                 if (0..branches[0].columns.len()).any(|index| skips_real_type(branches, index)) {
                     self.add_construct("a UNION of three number types", String::new());
                 }
@@ -123,11 +126,11 @@ impl<'a> Inspector<'a> {
             self.add_construct("a LEFT JOIN whose ON reads a one-to-many table", String::new());
         }
         let pairs = matched.fields.iter().zip(&parents.fields);
-        for (matched, own) in pairs.take(parents.get_output_columns().len()) {
+        for (matched, item) in pairs.take(parents.get_output_columns().len()) {
             let mut pairs =
-                list_collations(&matched.expr).into_iter().zip(list_collations(&own.expr));
+                list_collations(&matched.expr).into_iter().zip(list_collations(&item.expr));
             if pairs.any(|(expected, actual)| actual.is_some() && actual != expected) {
-                let fingerprint = format_fingerprint(parents, &own.expr);
+                let fingerprint = format_fingerprint(parents, &item.expr);
                 self.add_construct("the collation of a row without a partner", fingerprint);
             }
         }
@@ -136,13 +139,14 @@ impl<'a> Inspector<'a> {
     fn inspect_array_subquery(&mut self, block: &Block) {
         let Some(grouping) = &block.grouping else { return };
         let aggregates = grouping.aggregates.iter();
-        let aggregates = aggregates
-            .filter(|own| own.function == AggregateFunction::Array && own.filter.is_none());
+        let aggregates = aggregates.filter(|aggregate| {
+            aggregate.function == AggregateFunction::Array && aggregate.filter.is_none()
+        });
         for Aggregate { arguments, order, .. } in aggregates {
-            let is_aggregate = |expr: &Expr| matches!(expr, Expr::Column(own) if own.column >= grouping.input_column_count);
+            let is_aggregate = |expr: &Expr| matches!(expr, Expr::Column(column) if column.column >= grouping.input_column_count);
             let value = self.format_field(block, &arguments[0]);
             let mut keys =
-                Vec::from_iter(order.iter().map(|own| self.format_field(block, &own.expr)));
+                Vec::from_iter(order.iter().map(|item| self.format_field(block, &item.expr)));
             if arguments[0].contains(is_aggregate) || keys.iter().any(|key| *key != value) {
                 // Today's compiler can build the same value in another way, as for the JSON of a row.
                 let mut columns = BTreeSet::new();
@@ -151,7 +155,7 @@ impl<'a> Inspector<'a> {
                     keys.extend(
                         columns
                             .into_iter()
-                            .map(|own| format_fingerprint(plan, &Expr::Column(own)))
+                            .map(|column| format_fingerprint(plan, &Expr::Column(column)))
                             .collect::<BTreeSet<_>>()
                             .into_iter()
                             .map(Some),
@@ -166,26 +170,24 @@ impl<'a> Inspector<'a> {
         let Some((plan, index)) = self.find_field(block, &aggregate.arguments[0]) else { return };
         let field = &plan.fields[index].expr;
         let converts_type = |predicate: fn(&Type) -> bool| {
-            field.contains(|own| {
-                matches!(own, Expr::Sql(call) if call.name.starts_with("to_json") && predicate(&call.argument_types[0]))
+            field.contains(|character| {
+                matches!(character, Expr::Sql(call) if call.name.starts_with("to_json") && predicate(&call.argument_types[0]))
             })
         };
         let mut sort_fields =
-            aggregate.order.iter().filter_map(|own| self.find_field(block, &own.expr));
-        let has_equal_values =
-            converts_type(|own| own.is_citext() || *own.get_scalar_type() == Type::Interval)
-                || sort_fields.any(|(plan, index)| {
-                    plan.order
-                        .iter()
-                        .any(|key| key.index == index && !key.collation.is_deterministic())
-                });
+            aggregate.order.iter().filter_map(|item| self.find_field(block, &item.expr));
+        let has_equal_values = converts_type(|candidate| {
+            candidate.is_citext() || *candidate.get_scalar_type() == Type::Interval
+        }) || sort_fields.any(|(plan, index)| {
+            plan.order.iter().any(|key| key.index == index && !key.collation.is_deterministic())
+        });
         let fingerprint = format_fingerprint(plan, field);
         if aggregate.is_distinct && has_equal_values {
             self.add_construct("DISTINCT in a JSON aggregate", fingerprint);
         } else if self.reads_json_text
             && aggregate.result_type == Type::Json
             && aggregate.arguments.len() == 1
-            && converts_type(|own| matches!(own, Type::Array(_)))
+            && converts_type(|item| matches!(item, Type::Array(_)))
         {
             self.add_construct(ROW_TEXT, fingerprint);
         }
@@ -194,13 +196,13 @@ impl<'a> Inspector<'a> {
 
 /// Whether column `index` converts both a real and an exact number to the double of a later branch.
 fn skips_real_type(branches: &[Block], index: usize) -> bool {
-    let types = Vec::from_iter(branches.iter().map_while(|own| match &own.columns[index] {
+    let types = Vec::from_iter(branches.iter().map_while(|branch| match &branch.columns[index] {
         Expr::Cast { from, to: Type::Float8, .. } => Some(from),
         _ => None,
     }));
     types.len() < branches.len()
         && types.contains(&&Type::Float4)
-        && !types.iter().all(|own| own.is_float())
+        && !types.iter().all(|item| item.is_float())
 }
 
 /// Whether `expr` is `coalesce(value, '{}')`, as the compiler makes it of `ARRAY(SELECT ...)`.
@@ -216,12 +218,13 @@ fn list_collations(root: &Expr) -> Vec<Option<String>> {
         Expr::Sql(call) => {
             let only_copies = ["json", "concat", "format", SqlCall::CAST]
                 .iter()
-                .any(|own| call.name.contains(own));
+                .any(|item| call.name.contains(item));
             let has_effect = !only_copies && call.arguments.iter().all(can_have_value);
             collations.push(has_effect.then(|| format!("{:?}", call.template)));
         }
-        _ => collations
-            .extend(expr.get_collation().map(|own| can_have_value(expr).then(|| own.to_sql()))),
+        _ => collations.extend(
+            expr.get_collation().map(|collation| can_have_value(expr).then(|| collation.to_sql())),
+        ),
     });
     collations
 }

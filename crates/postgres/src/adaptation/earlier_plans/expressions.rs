@@ -10,29 +10,30 @@ pub(super) const ROW_TEXT: &str = "the JSON text of a row or of an array";
 
 pub(super) fn list_ambiguities(plan: &QueryPlan) -> Vec<Construct> {
     let mut constructs = Vec::new();
-    let conditions = plan.sources.iter().flat_map(|own| own.filter.iter().chain(&own.residual));
+    let conditions =
+        plan.sources.iter().flat_map(|source| source.filter.iter().chain(&source.residual));
     let fields = plan.fields.iter().map(|field| (&field.expr, Some(&field.name)));
-    for (root, name) in conditions.map(|own| (own, None)).chain(fields) {
+    for (root, name) in conditions.map(|condition| (condition, None)).chain(fields) {
         root.visit(&mut |expr| {
             if let Some(column) = find_converted_column(plan, expr) {
-                let is_reader = |own: &Expr| own.contains(|leaf| leaf == column);
-                let readers = plan.iter_expressions().filter(|own| *own != expr && is_reader(own));
+                let is_reader = |expr: &Expr| expr.contains(|leaf| leaf == column);
+                let readers = plan.iter_expressions().filter(|expression| *expression != expr && is_reader(expression));
                 // An integer that is only shown or compared has the same value in any number type.
                 let is_integer = matches!(expr, Expr::Compare { comparison, .. } if matches!(comparison.operand_type, Type::Numeric(_)));
-                let computes_value = |own: &Expr| {
-                    matches!(own, Expr::Call { .. } | Expr::Sql(_) | Expr::Cast { to: Type::Text(_), .. }) && is_reader(own)
+                let computes_value = |expr: &Expr| {
+                    matches!(expr, Expr::Call { .. } | Expr::Sql(_) | Expr::Cast { to: Type::Text(_), .. }) && is_reader(expr)
                 };
-                let readers = readers.filter(|own| !is_integer || plan.is_part() || own.contains(computes_value));
-                constructs.extend(readers.map(|own| Construct {
+                let readers = readers.filter(|reader| !is_integer || plan.is_part() || reader.contains(computes_value));
+                constructs.extend(readers.map(|reader| Construct {
                     description: "a USING column that has two types",
-                    fingerprint: format_fingerprint(plan, own),
+                    fingerprint: format_fingerprint(plan, reader),
                 }));
             }
             let is_condition = || (name.is_none() && expr == root) || is_condition_in(root, expr);
             if let Some(description) = describe_ambiguity(expr, is_condition)
                 && !is_generated(plan, expr)
             {
-                let name = name.filter(|own| !plan.is_part() && !own.starts_with('#'));
+                let name = name.filter(|name| !plan.is_part() && !name.starts_with('#'));
                 let fingerprint = format!("{name:?} {}", format_fingerprint(plan, expr));
                 constructs.push(Construct { description, fingerprint });
             }
@@ -44,7 +45,7 @@ pub(super) fn list_ambiguities(plan: &QueryPlan) -> Vec<Construct> {
 /// Whether `expr` is part of a generated column. PostgreSQL has printed that with all its parentheses
 /// and casts, and each fetch checks its type.
 pub(super) fn is_generated(plan: &QueryPlan, expr: &Expr) -> bool {
-    plan.generated_columns.iter().any(|column| column.expr.contains(|own| own == expr))
+    plan.generated_columns.iter().any(|column| column.expr.contains(|character| character == expr))
 }
 
 /// See [`Construct::fingerprint`].
@@ -52,9 +53,9 @@ pub(super) fn format_fingerprint(plan: &QueryPlan, expr: &Expr) -> String {
     let mut expr = expr.clone();
     rewrite_leaves(&mut expr, &mut |leaf| {
         let name = match leaf {
-            Expr::Column(own) => {
-                let table = &plan.sources[own.source].table;
-                format!("{}.{}", table.name, table.columns[own.column].name)
+            Expr::Column(column) => {
+                let table = &plan.sources[column.source].table;
+                format!("{}.{}", table.name, table.columns[column.column].name)
             }
             Expr::Parameter(index) => plan.parameters[*index].get_sql_name(),
             Expr::Exists(source) => plan.sources[*source].table.name.to_string(),
@@ -93,7 +94,8 @@ pub(super) fn can_have_value(expr: &Expr) -> bool {
 }
 
 fn describe_ambiguity(expr: &Expr, is_condition: impl Fn() -> bool) -> Option<&'static str> {
-    let has_operator = |own: &Expr, name: &str| find_operator(own).is_some_and(|own| own.0 == name);
+    let has_operator =
+        |expr: &Expr, name: &str| find_operator(expr).is_some_and(|operator| operator.0 == name);
     let is_regrouped = match find_operator(expr) {
         Some(("-", [operand])) => has_operator(operand, "^"),
         Some(("+" | "-", [left, _])) => ends_with_prefix_operator(left),
@@ -104,21 +106,21 @@ fn describe_ambiguity(expr: &Expr, is_condition: impl Fn() -> bool) -> Option<&'
         _ => false,
     };
     let has_type = |call: &SqlCall, predicate: fn(&Type) -> bool| {
-        iter_typed_arguments(call).any(|(_, own)| predicate(own.get_scalar_type()))
+        iter_typed_arguments(call).any(|(_, item)| predicate(item.get_scalar_type()))
     };
     Some(match expr {
         _ if is_regrouped => "the precedence of two operators",
         _ if reads_json_text(expr) && expr.contains(is_json_object) => ROW_TEXT,
         Expr::Sql(call)
             if &*call.name == SqlCall::CAST
-                && ["character(1)", "bit(1)"].iter().any(|own| has_template_text(call, own)) =>
+                && ["character(1)", "bit(1)"].iter().any(|item| has_template_text(call, item)) =>
         {
             "a cast to \"char\" or \"bit\""
         }
         Expr::Sql(call)
-            if has_type(call, |own| matches!(own, Type::Char(_)))
-                && has_type(call, |own| matches!(own, Type::Text(_)))
-                && !["concat", "format", "json"].iter().any(|own| call.name.starts_with(own)) =>
+            if has_type(call, |item| matches!(item, Type::Char(_)))
+                && has_type(call, |item| matches!(item, Type::Text(_)))
+                && !["concat", "format", "json"].iter().any(|item| call.name.starts_with(item)) =>
         {
             "a char(n) beside a varchar"
         }
@@ -139,7 +141,7 @@ pub(super) fn iter_typed_arguments(call: &SqlCall) -> impl Iterator<Item = (&Exp
 pub(super) fn has_template_text(call: &SqlCall, expected: &str) -> bool {
     call.template
         .iter()
-        .any(|own| matches!(own, TemplatePart::Text(text) if text.contains(expected)))
+        .any(|item| matches!(item, TemplatePart::Text(text) if text.contains(expected)))
 }
 
 /// Whether the result of `expr` depends on the whitespace in a `json` operand.
@@ -154,14 +156,14 @@ pub(super) fn reads_json_text(expr: &Expr) -> bool {
         }
         _ => return false,
     };
-    operand_types.iter().any(|own| *own.get_scalar_type() == Type::Json)
+    operand_types.iter().any(|operand_type| *operand_type.get_scalar_type() == Type::Json)
         && !matches!(result_type.get_scalar_type(), Type::Json | Type::Jsonb)
 }
 
 /// Whether `call` takes a member out of an object that contains no other.
 fn extracts_column(call: &SqlCall) -> bool {
     let mut object_count = 0;
-    call.arguments[0].visit(&mut |own| object_count += usize::from(is_json_object(own)));
+    call.arguments[0].visit(&mut |item| object_count += usize::from(is_json_object(item)));
     call.name.ends_with(">>") && object_count < 2
 }
 
@@ -223,7 +225,8 @@ fn find_converted_column<'a>(plan: &QueryPlan, expr: &'a Expr) -> Option<&'a Exp
         },
     };
     let (Expr::Column(first), Expr::Column(second)) = (left, right) else { return None };
-    let types = [first, second]
-        .map(|own| plan.sources[own.source].table.columns[own.column].value_type.strip_modifier());
+    let types = [first, second].map(|item| {
+        plan.sources[item.source].table.columns[item.column].value_type.strip_modifier()
+    });
     (first.source != second.source && types[0] != types[1]).then_some(left)
 }

@@ -13,10 +13,10 @@ pub(super) fn reads_null_child(
 ) -> bool {
     let sources = list_dependent_sources(matched, parents);
     let column_count = parents.get_output_columns().len();
-    let fields = columns.iter().filter(|&&own| own < column_count);
+    let fields = columns.iter().filter(|&&column| column < column_count);
     let mut exprs =
-        fields.map(|&own| &parents.fields[own].expr).chain(&parents.sources[0].residual);
-    !columns.is_empty() && exprs.any(|own| reads_sources(own, &sources))
+        fields.map(|&field| &parents.fields[field].expr).chain(&parents.sources[0].residual);
+    !columns.is_empty() && exprs.any(|expr| reads_sources(expr, &sources))
 }
 
 /// The part of `input` in which every one-to-many join has a partner.
@@ -39,7 +39,7 @@ fn list_dependent_sources(matched: &QueryPlan, parents: &QueryPlan) -> BTreeSet<
         });
         if (link.kind == LinkKind::LeftJoin && count_nulls(source) > 0 && !is_unchanged)
             || dependents.contains(&link.parent)
-            || source.residual.iter().any(|own| reads_sources(own, &dependents))
+            || source.residual.iter().any(|item| reads_sources(item, &dependents))
         {
             dependents.insert(index);
         }
@@ -51,13 +51,13 @@ fn count_nulls(source: &Source) -> usize {
     let mut count = 0;
     for conjunct in source.filter.iter().chain(&source.residual) {
         conjunct
-            .visit(&mut |own| count += usize::from(matches!(own, Expr::Literal(Value::Null, _))));
+            .visit(&mut |item| count += usize::from(matches!(item, Expr::Literal(Value::Null, _))));
     }
     count
 }
 
 fn reads_sources(expr: &Expr, sources: &BTreeSet<usize>) -> bool {
-    expr.contains(|own| match own {
+    expr.contains(|character| match character {
         Expr::Column(column) => sources.contains(&column.source),
         Expr::Exists(source) => sources.contains(source),
         _ => false,

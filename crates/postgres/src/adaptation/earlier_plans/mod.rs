@@ -88,15 +88,19 @@ impl ReferenceCatalogs {
         self.policies.iter().filter_map(move |(table, condition)| {
             let parts = catalog.iter_parts(name);
             let mut secured = parts.flat_map(|part| catalog.iter_secured_tables(&part.name, table));
-            secured.any(|own| own.compiled.is_some()).then_some(condition)
+            secured.any(|item| item.compiled.is_some()).then_some(condition)
         })
     }
 
     /// Whether the device tests a policy of the query `name`, on rows that it has already received.
     fn has_policy_on_device(&self, catalog: &Catalog, name: &str) -> bool {
-        catalog.find_composed_query(name).is_some_and(|own| blocks::has_subquery_filter(&own.block))
-            && self.iter_policies(catalog, name).any(|own| is_tested_on_device(catalog, name, own))
-            && !catalog.iter_parts(name).all(|own| self.has_plan(own))
+        catalog
+            .find_composed_query(name)
+            .is_some_and(|query| blocks::has_subquery_filter(&query.block))
+            && self
+                .iter_policies(catalog, name)
+                .any(|policy| is_tested_on_device(catalog, name, policy))
+            && !catalog.iter_parts(name).all(|part| self.has_plan(part))
     }
 
     /// Whether `plan` must also fail for a device that ignores the adapted catalog.
@@ -105,11 +109,14 @@ impl ReferenceCatalogs {
     }
 
     fn has_plan(&self, plan: &QueryPlan) -> bool {
-        self.catalogs.iter().flat_map(|own| &own.queries).any(|own| own.id == plan.id)
+        self.catalogs
+            .iter()
+            .flat_map(|catalog| &catalog.queries)
+            .any(|candidate| candidate.id == plan.id)
     }
 
     fn has_catalog(&self, id: DefinitionId) -> bool {
-        self.catalogs.iter().any(|own| own.id == id)
+        self.catalogs.iter().any(|catalog| catalog.id == id)
     }
 
     pub fn find_problems<'a>(
@@ -120,8 +127,10 @@ impl ReferenceCatalogs {
         let mut problems = Problems::new();
         let plans = catalog.queries.iter().map(|plan| (plan.get_definition_name(), plan));
         for (name, plan) in BTreeMap::from_iter(plans) {
-            let is_confirmed =
-                self.current_catalogs.iter().any(|own| has_same_query(own, catalog, name));
+            let is_confirmed = self
+                .current_catalogs
+                .iter()
+                .any(|current_catalog| has_same_query(current_catalog, catalog, name));
             let tested_value =
                 self.composite_types.find_tested_value(catalog, name).filter(|_| !is_confirmed);
             let description = self.find_construct(catalog, name, get_facts).map(String::from);
@@ -131,12 +140,12 @@ impl ReferenceCatalogs {
                 continue;
             };
             // A node never sees a derived query, so its parent fails.
-            let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);
+            let parent = catalog.queries.iter().find(|query| Some(query.id) == plan.parent);
             let problem = format!(
                 "an earlier version of Muster may have miscompiled {description} in the query \
                  {name}; run muster deploy with its SQL, and upgrade the application if this remains"
             );
-            problems.insert(parent.map_or(name, |own| &own.name).into(), problem);
+            problems.insert(parent.map_or(name, |parent| &parent.name).into(), problem);
         }
         problems
     }
@@ -151,14 +160,16 @@ impl ReferenceCatalogs {
         if self.has_catalog(catalog.id) {
             return None;
         }
-        let confirmed =
-            BTreeSet::from_iter(self.catalogs.iter().flat_map(|own| list_ambiguities(own, name)));
-        let ambiguity =
-            list_ambiguities(catalog, name).into_iter().find(|own| !confirmed.contains(own));
+        let confirmed = BTreeSet::from_iter(
+            self.catalogs.iter().flat_map(|catalog| list_ambiguities(catalog, name)),
+        );
+        let ambiguity = list_ambiguities(catalog, name)
+            .into_iter()
+            .find(|ambiguity| !confirmed.contains(ambiguity));
         let policy =
             self.has_policy_on_device(catalog, name).then_some("a policy with a scalar subquery");
-        policy.or(ambiguity.map(|own| own.description)).or_else(|| {
-            match self.catalogs.iter().find(|own| own.has_query(name)) {
+        policy.or(ambiguity.map(|ambiguity| ambiguity.description)).or_else(|| {
+            match self.catalogs.iter().find(|catalog| catalog.has_query(name)) {
                 Some(reference) => omissions::find_omission(catalog, reference, name, get_facts),
                 None => self.objects.find_possible_omission(catalog, name, get_facts),
             }
@@ -171,20 +182,24 @@ impl ReferenceCatalogs {
             let name = plan.get_definition_name();
             let literals = [claim.name.to_string(), format!("request.jwt.claim.{}", claim.name)];
             let is_in_policy = self.iter_policies(catalog, name).any(|condition| {
-                literals.iter().any(|own| condition.contains(&quote_literal(own)))
+                literals.iter().any(|literal| condition.contains(&quote_literal(literal)))
             });
             // The query's own SQL can read the token as a policy does.
-            let reference = self.catalogs.iter().find_map(|own| own.iter_parts(name).next());
-            let mut parameters = reference.iter().flat_map(|own| &own.parameters);
+            let reference =
+                self.catalogs.iter().find_map(|catalog| catalog.iter_parts(name).next());
+            let mut parameters = reference.iter().flat_map(|item| &item.parameters);
             !self.has_plan(plan)
                 && (is_in_policy
-                    || parameters.any(|own| own.has_literal_dots && own.name == claim.name))
+                    || parameters.any(|parameter| {
+                        parameter.has_literal_dots && parameter.name == claim.name
+                    }))
         };
-        for catalog in catalogs.iter_mut().filter(|own| !self.has_catalog(own.id)) {
+        for catalog in catalogs.iter_mut().filter(|catalog| !self.has_catalog(catalog.id)) {
             let original = catalog.clone();
             for (plan_index, plan) in original.queries.iter().enumerate() {
-                for (index, own) in plan.parameters.iter().enumerate() {
-                    if own.is_claim && own.name.contains('.') && is_literal(&original, plan, own) {
+                for (index, item) in plan.parameters.iter().enumerate() {
+                    if item.is_claim && item.name.contains('.') && is_literal(&original, plan, item)
+                    {
                         let plan = Arc::make_mut(&mut Arc::make_mut(catalog).queries[plan_index]);
                         plan.parameters[index].has_literal_dots = true;
                     }
@@ -203,7 +218,7 @@ pub(super) fn has_same_query(left: &Catalog, right: &Catalog, name: &str) -> boo
 /// The ambiguous constructs of the query `name`.
 fn list_ambiguities(catalog: &Catalog, name: &str) -> Vec<Construct> {
     let plans = catalog.iter_parts(name);
-    let mut constructs = Vec::from_iter(plans.flat_map(|own| expressions::list_ambiguities(own)));
+    let mut constructs = Vec::from_iter(plans.flat_map(|plan| expressions::list_ambiguities(plan)));
     if let Some(query) = catalog.find_composed_query(name) {
         constructs.extend(blocks::list_ambiguities(catalog, query));
     }

@@ -26,18 +26,18 @@ pub(super) fn find_omission<'a>(
     name: &str,
     get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Option<&'static str> {
-    let [old, new] = [catalog, reference].map(|own| list_collations(own, name));
+    let [old, new] = [catalog, reference].map(|item| list_collations(item, name));
     if old
         .iter()
-        .any(|(operands, own)| new.get(operands).is_some_and(|other| own.is_disjoint(other)))
+        .any(|(operands, item)| new.get(operands).is_some_and(|other| item.is_disjoint(other)))
     {
         return Some(COLLATION);
     }
     let get_column_facts =
         |table: &QualifiedName, column: &Column| get_facts(table)?.columns.get(&column.name);
     let sources = catalog.queries.iter().flat_map(|plan| &plan.sources);
-    let planned =
-        sources.flat_map(|own| own.table.columns.iter().map(|column| (&own.table.name, column)));
+    let planned = sources
+        .flat_map(|source| source.table.columns.iter().map(|column| (&source.table.name, column)));
     let (mut widened, mut nullable) = (Vec::new(), Vec::new());
     for (table, column) in planned {
         let Some(facts) = get_column_facts(table, column) else { continue };
@@ -74,7 +74,7 @@ pub(super) fn find_omission<'a>(
             }
             for operand in list_counted_values(plan).into_iter().filter(|_| plan.parent.is_some()) {
                 let column = find_column(catalog, plan, operand);
-                if column.is_some_and(|(table, own)| nullable.contains(&(table, &own.name))) {
+                if column.is_some_and(|(table, item)| nullable.contains(&(table, &item.name))) {
                     let description = NULLABLE_COUNT;
                     let fingerprint = format_fingerprint(plan, operand);
                     constructs.insert(Construct { description, fingerprint });
@@ -86,7 +86,7 @@ pub(super) fn find_omission<'a>(
     list_constructs(reference)
         .difference(&list_constructs(catalog))
         .next()
-        .map(|own| own.description)
+        .map(|item| item.description)
 }
 
 /// The collations of the comparisons of the query `name`, by their operands.
@@ -98,7 +98,7 @@ fn list_collations(catalog: &Catalog, name: &str) -> BTreeMap<[String; 2], BTree
                 if let Expr::Compare { comparison, left, right } = expr
                     && can_have_value(expr)
                 {
-                    let operands = [left, right].map(|own| format_fingerprint(plan, own));
+                    let operands = [left, right].map(|item| format_fingerprint(plan, item));
                     collations.entry(operands).or_default().insert(comparison.collation.to_sql());
                 }
             });
@@ -115,7 +115,8 @@ pub(super) fn has_precision(value_type: &Type) -> bool {
 
 fn describe_call(expr: &Expr) -> Option<&'static str> {
     let Expr::Sql(call) = expr else { return None };
-    let is_text_constant = |own| matches!(own, (&Expr::Literal(Value::Text(_), _), &Type::Text(_)));
+    let is_text_constant =
+        |item| matches!(item, (&Expr::Literal(Value::Text(_), _), &Type::Text(_)));
     // Only a name that is not built in is qualified.
     if &*call.name == SqlCall::CAST
         && has_precision(&call.result_type)
@@ -126,7 +127,10 @@ fn describe_call(expr: &Expr) -> Option<&'static str> {
     if has_template_text(call, ".") && has_template_text(call, ")::character varying") {
         return Some(OVERLOAD);
     }
-    (call.argument_types.iter().any(|own| own.is_citext() || matches!(own, Type::Char(_)))
+    (call
+        .argument_types
+        .iter()
+        .any(|argument_type| argument_type.is_citext() || matches!(argument_type, Type::Char(_)))
         && iter_typed_arguments(call).any(is_text_constant))
     .then_some(SUBQUERY_TEXT)
 }
@@ -137,11 +141,11 @@ fn find_column<'a>(
     plan: &'a QueryPlan,
     expr: &Expr,
 ) -> Option<(&'a QualifiedName, &'a Column)> {
-    let Expr::Column(own) = expr else { return None };
-    let table = &plan.sources[own.source].table;
+    let Expr::Column(column) = expr else { return None };
+    let table = &plan.sources[column.source].table;
     match catalog.queries.iter().find(|other| Some(other.id) == plan.parent) {
-        Some(parent) => find_column(catalog, parent, &parent.fields[own.column].expr),
-        None => Some((&table.name, &table.columns[own.column])),
+        Some(parent) => find_column(catalog, parent, &parent.fields[column.column].expr),
+        None => Some((&table.name, &table.columns[column.column])),
     }
 }
 

@@ -62,11 +62,13 @@ impl DatabaseObjects {
 
     fn describe_expression(&self, plan: &QueryPlan, expr: &Expr) -> Option<&'static str> {
         let value_type = match expr {
-            Expr::Column(own) => &plan.sources[own.source].table.columns[own.column].value_type,
+            Expr::Column(column) => {
+                &plan.sources[column.source].table.columns[column.column].value_type
+            }
             Expr::Parameter(index) => &plan.parameters[*index].value_type,
-            Expr::Literal(_, own)
-            | Expr::Cast { to: own, .. }
-            | Expr::Call { result_type: own, .. } => own,
+            Expr::Literal(_, result_type)
+            | Expr::Cast { to: result_type, .. }
+            | Expr::Call { result_type, .. } => result_type,
             Expr::Sql(call) => &call.result_type,
             _ => &Type::Bool,
         };
@@ -79,7 +81,7 @@ impl DatabaseObjects {
                 uses_collation.then_some(COLLATION)
             }
             Expr::Sql(call)
-                if self.overloaded_names.iter().any(|own| has_template_text(call, own)) =>
+                if self.overloaded_names.iter().any(|name| has_template_text(call, name)) =>
             {
                 Some(OVERLOAD)
             }
@@ -92,9 +94,11 @@ impl DatabaseObjects {
 
 /// Whether `call` has a string that would compare otherwise as a `text` than as its other operand's type.
 fn may_have_converted_text(call: &SqlCall) -> bool {
-    call.arguments.iter().any(|own| matches!(own, Expr::Literal(Value::Text(_), _)))
-        && call.argument_types.iter().any(|own| own.is_citext() || matches!(own, Type::Char(_)))
-        && !["concat", "format", "json"].iter().any(|own| call.name.starts_with(own))
+    call.arguments.iter().any(|argument| matches!(argument, Expr::Literal(Value::Text(_), _)))
+        && call.argument_types.iter().any(|argument_type| {
+            argument_type.is_citext() || matches!(argument_type, Type::Char(_))
+        })
+        && !["concat", "format", "json"].iter().any(|item| call.name.starts_with(item))
 }
 
 fn find_altered_column<'a>(
@@ -102,11 +106,11 @@ fn find_altered_column<'a>(
     plan: &QueryPlan,
     get_facts: &impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Option<&'static str> {
-    let parent = catalog.queries.iter().find(|own| Some(own.id) == plan.parent);
+    let parent = catalog.queries.iter().find(|query| Some(query.id) == plan.parent);
     let is_derived_count = parent.is_some()
         && matches!(&plan.output, Output::Groups { columns, .. }
-            if columns.iter().any(|own| !matches!(own.value, GroupValue::Field(_))));
-    parent.map_or(plan, |own| own).sources.iter().find_map(|source| {
+            if columns.iter().any(|column| !matches!(column.value, GroupValue::Field(_))));
+    parent.map_or(plan, |parent| parent).sources.iter().find_map(|source| {
         source.table.columns.iter().find_map(|column| {
             let facts = get_facts(&source.table.name)?.columns.get(&column.name)?;
             let old_type = column.value_type.get_scalar_type();

@@ -32,9 +32,9 @@ impl CompositeTypes {
             let parent = catalog.queries.iter().find(|other| Some(other.id) == plan.parent);
             let mut inspect = |expr: &Expr| {
                 if let Expr::IsNull(operand) = expr {
-                    found = found
-                        .take()
-                        .or_else(|| self.describe_operand(plan, parent.map(|own| &**own), operand));
+                    found = found.take().or_else(|| {
+                        self.describe_operand(plan, parent.map(|parent| &**parent), operand)
+                    });
                 }
             };
             plan.iter_expressions().for_each(|root| root.visit(&mut inspect));
@@ -43,7 +43,7 @@ impl CompositeTypes {
         let mut has_test = false;
         if let Some(query) = catalog.find_composed_query(name) {
             query.block.visit_items(&mut |item| {
-                has_test |= matches!(item, BlockItem::Expression(root) if root.contains(|own| matches!(own, Expr::IsNull(_))));
+                has_test |= matches!(item, BlockItem::Expression(root) if root.contains(|item| matches!(item, Expr::IsNull(_))));
             });
         }
         let mut fields = catalog.iter_parts(name).flat_map(|plan| &plan.fields);

@@ -37,7 +37,7 @@ const BARRIER_FLAG: u64 = 1 << 63;
 /// LSN means something only in one server's history.
 #[derive(Default)]
 pub(super) struct SharedWork {
-    /// How far this node's gate has seen the standby quorum flush.
+    /// How far this node's monitor has seen the standby quorum flush.
     pub own_durable_lsn: watch::Sender<u64>,
     /// The same for the node whose relay this one reads. It is 0 if the server has no standbys, and
     /// `None` without a relay that shares its work.

@@ -23,7 +23,7 @@ use crate::stream::context::{Slot, Upstream};
 use crate::stream::event::{Event, decode_event};
 use crate::stream::pgoutput::get_described_relation;
 
-/// Six of the relay's heartbeats. The rest of the gate's timeout is for changing to a slot of this
+/// Six of the relay's heartbeats. The rest of the monitor's timeout is for changing to a slot of this
 /// node's own.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -104,7 +104,7 @@ async fn write_requests(
         let numbers = tokio::select! {
             Ok(()) = lsns.changed() => vec![*lsns.borrow_and_update()],
             Ok(()) = barriers.changed() => (barriers.borrow_and_update().iter())
-                .flat_map(|own| [own.number | BARRIER_FLAG, own.sent_time.as_nanos() as u64])
+                .flat_map(|item| [item.number | BARRIER_FLAG, item.sent_time.as_nanos() as u64])
                 .collect(),
             else => return Ok(()),
         };

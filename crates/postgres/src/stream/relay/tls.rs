@@ -40,7 +40,7 @@ pub(super) fn create_acceptor() -> Result<(TlsAcceptor, CertificateDer<'static>)
     let key = PrivatePkcs8KeyDer::from(signing_key.serialize_der()).into();
     let config = ServerConfig::builder_with_provider(create_crypto_provider())
         .with_protocol_versions(&[&TLS13])
-        .and_then(|own| own.with_no_client_auth().with_single_cert(vec![cert.der().clone()], key))
+        .and_then(|item| item.with_no_client_auth().with_single_cert(vec![cert.der().clone()], key))
         .map_err(convert_error)?;
     Ok((Arc::new(config).into(), cert.into()))
 }

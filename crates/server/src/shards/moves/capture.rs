@@ -46,9 +46,12 @@ async fn change_table(
 
 /// `muster.is_checking_trigger` knows the function's name. Its settings make the text of a key exact.
 fn create_trigger_sql(layout: &Layout, table: &Table, move_id: i64, number: usize) -> String {
-    let table_index =
-        layout.iter_moved_tables().position(|own| own.name == table.name).unwrap_or(0);
-    let is_parent = layout.tables.iter().any(|own| own.get_parent_name() == Some(&table.name));
+    let table_index = layout
+        .iter_moved_tables()
+        .position(|moved_table| moved_table.name == table.name)
+        .unwrap_or(0);
+    let is_parent =
+        layout.tables.iter().any(|candidate| candidate.get_parent_name() == Some(&table.name));
     let body = format!(
         "BEGIN
             IF muster.check_move({move_id}, TG_OP <> 'INSERT' AND {}, TG_OP <> 'DELETE' AND {}, {}, TG_OP = 'UPDATE' AND {is_parent}) THEN
@@ -85,7 +88,8 @@ pub(super) async fn create_triggers(
     progress: Progress<'_>,
 ) -> Result<(), ServerError> {
     let sql = "SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass AND tgname = $2 AND tgenabled = 'A'";
-    for (number, table) in layout.tables.iter().filter(|own| own.key_path.is_some()).enumerate() {
+    for (number, table) in layout.tables.iter().filter(|table| table.key_path.is_some()).enumerate()
+    {
         if client.query_opt(sql, &[&table.name, &format_trigger_name(move_id)]).await?.is_none() {
             change_table(client, &create_trigger_sql(layout, table, move_id, number), progress)
                 .await?;

@@ -94,7 +94,7 @@ async fn find_unfinished_move(
     clients: &[Client],
     key: &str,
 ) -> Result<Option<KeyMove>, ServerError> {
-    Ok(list_moves(clients, key).await?.into_iter().find(|own| own.state != "finished"))
+    Ok(list_moves(clients, key).await?.into_iter().find(|candidate| candidate.state != "finished"))
 }
 
 async fn has_key(client: &Client, key: &str) -> Result<bool, ServerError> {
@@ -131,8 +131,9 @@ impl MoveOptions<'_> {
                 result => return result,
             };
             // An attempt that has run for so long has made progress.
-            failed_at = failed_at
-                .filter(|_| started_at.is_none_or(|own| own.elapsed() < self.retry_timeout));
+            failed_at = failed_at.filter(|_| {
+                started_at.is_none_or(|started_at| started_at.elapsed() < self.retry_timeout)
+            });
             if failed_at.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout {
                 return Err(error);
             }
@@ -156,27 +157,36 @@ pub async fn move_shard_key(
         if find_unfinished_move(clients, key).await?.is_none() {
             begin_move(clients, key, target_index, &generations).await?;
         }
-        let Some(mut own) = find_unfinished_move(clients, key).await? else { return Ok(()) };
-        let source = &clients[own.source_index];
-        let is_outdated = own.state == "copying" && generations[own.source_index] < generation_max;
-        if own.target_index != Some(target_index) || own.state == "cancelled" || is_outdated {
+        let Some(mut unfinished_move) = find_unfinished_move(clients, key).await? else {
+            return Ok(());
+        };
+        let source = &clients[unfinished_move.source_index];
+        let is_outdated = unfinished_move.state == "copying"
+            && generations[unfinished_move.source_index] < generation_max;
+        if unfinished_move.target_index != Some(target_index)
+            || unfinished_move.state == "cancelled"
+            || is_outdated
+        {
             return Err(create_error(format!(
                 "shard {} has a move of the key {key:?} that is outdated, cancelled or to another shard; run muster shards cancel first",
-                own.source_index
+                unfinished_move.source_index
             )));
         }
         let mut switched_at = None;
-        if own.state == "copying" {
+        if unfinished_move.state == "copying" {
             let (round_id, started_at) =
-                copy_and_switch(clients, &own, target, key, progress).await?;
-            (own.round_id, switched_at) = (Some(round_id), Some(started_at));
+                copy_and_switch(clients, &unfinished_move, target, key, progress).await?;
+            (unfinished_move.round_id, switched_at) = (Some(round_id), Some(started_at));
         } else {
             // The interrupted command may not have waited for the standbys.
             source
-                .execute("UPDATE muster.key_moves SET state = state WHERE id = $1", &[&own.id])
+                .execute(
+                    "UPDATE muster.key_moves SET state = state WHERE id = $1",
+                    &[&unfinished_move.id],
+                )
                 .await?;
         }
-        let generation = serve_key(source, target, &own, key, generation_max).await?;
+        let generation = serve_key(source, target, &unfinished_move, key, generation_max).await?;
         if let Some(time) = switched_at {
             progress("switched", &format!("after a pause of {} ms", time.elapsed().as_millis()));
         }
@@ -184,7 +194,7 @@ pub async fn move_shard_key(
         finish_assignment(options.urls, clients, key, target_index, generation).await?;
         let sql = "WITH devices AS (DELETE FROM muster.moved_devices WHERE move_id = $1)
             UPDATE muster.key_moves SET state = 'finished' WHERE id = $1";
-        source.execute(sql, &[&own.id]).await?;
+        source.execute(sql, &[&unfinished_move.id]).await?;
         Ok(())
     };
     options.run_with_retries(run_move).await
@@ -213,7 +223,11 @@ async fn begin_move(
         return Err(create_error(format!(
             "shard {target_index} has an outdated entry for the key {key:?}; fence the key and assign it to shard {source_index} first"
         )));
-    } else if list_moves(clients, key).await?.iter().any(|own| own.source_index == target_index) {
+    } else if list_moves(clients, key)
+        .await?
+        .iter()
+        .any(|candidate| candidate.source_index == target_index)
+    {
         return Err(create_error(format!(
             "shard {target_index} still has the former rows of the key {key:?}; run muster shards purge first"
         )));
@@ -249,11 +263,11 @@ async fn load_layouts(
         Layout::load(source, content, key, true),
         Layout::load(target, content, key, false)
     )?;
-    for table in layout.tables.iter().filter(|own| own.is_moved() || own.is_shared) {
+    for table in layout.tables.iter().filter(|table| table.is_moved() || table.is_shared) {
         let other = target_layout.find_table(&table.name);
-        if other
-            .is_none_or(|own| own.columns != table.columns || own.primary_key != table.primary_key)
-        {
+        if other.is_none_or(|other| {
+            other.columns != table.columns || other.primary_key != table.primary_key
+        }) {
             return Err(create_error(format!(
                 "{} has other columns or another primary key on the target",
                 table.name
@@ -288,11 +302,11 @@ async fn delete_copy(
 async fn open_copy(
     target: &Client,
     layout: &Layout,
-    own: &KeyMove,
+    key_move: &KeyMove,
     key: &str,
     progress: Progress<'_>,
 ) -> Result<CopyPosition, ServerError> {
-    delete_copy(target, key, Some(own.id), progress).await?;
+    delete_copy(target, key, Some(key_move.id), progress).await?;
     let sql = "SELECT table_index, last_key FROM muster.key_copies WHERE shard_key = $1";
     if let Some(row) = target.query_opt(sql, &[&key]).await? {
         return Ok(CopyPosition {
@@ -307,34 +321,34 @@ async fn open_copy(
     }
     capture::drop_constraints(target, key, progress).await?;
     let sql = "INSERT INTO muster.key_copies (shard_key, move_id, layout) VALUES ($1, $2, $3)";
-    target.execute(sql, &[&key, &own.id, &own.layout]).await?;
+    target.execute(sql, &[&key, &key_move.id, &key_move.layout]).await?;
     Ok(CopyPosition { table_index: 0, last_key: None })
 }
 
 /// Returns the id of the last round, and when the key's writers began to wait.
 async fn copy_and_switch(
     clients: &[Client],
-    own: &KeyMove,
+    key_move: &KeyMove,
     target: &Client,
     key: &str,
     progress: Progress<'_>,
 ) -> Result<(i64, Instant), ServerError> {
-    let source = &clients[own.source_index];
-    let [layout, _] = load_layouts(source, target, &own.layout, key).await?;
+    let source = &clients[key_move.source_index];
+    let [layout, _] = load_layouts(source, target, &key_move.layout, key).await?;
     prepare_target(clients, target, key).await?;
-    let position = open_copy(target, &layout, own, key, progress).await?;
-    capture::create_triggers(source, &layout, own.id, progress).await?;
-    let schema_version = capture::read_schema_version(source, own.id).await?;
-    let [layout, target_layout] = &load_layouts(source, target, &own.layout, key).await?;
+    let position = open_copy(target, &layout, key_move, key, progress).await?;
+    capture::create_triggers(source, &layout, key_move.id, progress).await?;
+    let schema_version = capture::read_schema_version(source, key_move.id).await?;
+    let [layout, target_layout] = &load_layouts(source, target, &key_move.layout, key).await?;
     let mut copier =
-        Copier { source, target, layout, target_layout, move_id: own.id, position, progress };
+        Copier { source, target, layout, target_layout, move_id: key_move.id, position, progress };
     copier.copy_tables().await?;
     let row_count = copier.compare_tables().await?;
     progress("compared", &format!("{row_count} rows"));
     loop {
         copier.begin_round().await?;
         copier.commit_round().await?;
-        if has_many_changes(source, own.id).await? {
+        if has_many_changes(source, key_move.id).await? {
             progress("catching up", "with the key's writers");
             continue;
         }
@@ -391,7 +405,7 @@ async fn freeze_key(
 async fn serve_key(
     source: &Client,
     target: &Client,
-    own: &KeyMove,
+    key_move: &KeyMove,
     key: &str,
     generation_max: i64,
 ) -> Result<i64, ServerError> {
@@ -404,11 +418,11 @@ async fn serve_key(
     copy_restored_epochs(std::slice::from_ref(source), target, key).await?;
     target.batch_execute("BEGIN").await?;
     let sql = "DELETE FROM muster.key_copies WHERE (move_id, round_id) = ($1, $2)";
-    if target.execute(sql, &[&own.id, &own.round_id]).await? == 0 {
+    if target.execute(sql, &[&key_move.id, &key_move.round_id]).await? == 0 {
         return Err(create_error("the target has lost changes that were copied to it; cancel the move and begin it again".into()));
     }
     let generation = insert_key(target, key, generation_max).await?;
-    devices::acquire_devices(source, target, own.id, key).await?;
+    devices::acquire_devices(source, target, key_move.id, key).await?;
     target.batch_execute("COMMIT").await?;
     Ok(generation)
 }
@@ -417,11 +431,11 @@ async fn serve_key(
 pub async fn cancel_key_move(options: MoveOptions<'_>) -> Result<(), ServerError> {
     let (key, progress) = (options.key, options.report_progress);
     let run_cancellation = async |clients: &[Client]| {
-        let own = find_unfinished_move(clients, key).await?;
-        if let Some(own) = &own {
-            let source = &clients[own.source_index];
-            if own.state == "switched" {
-                let target = own.target_index.map(|index| &clients[index]);
+        let unfinished_move = find_unfinished_move(clients, key).await?;
+        if let Some(candidate) = &unfinished_move {
+            let source = &clients[candidate.source_index];
+            if candidate.state == "switched" {
+                let target = candidate.target_index.map(|index| &clients[index]);
                 let target = target.ok_or_else(|| {
                     create_error("the target may serve the key, and its URL is missing".into())
                 })?;
@@ -434,23 +448,23 @@ pub async fn cancel_key_move(options: MoveOptions<'_>) -> Result<(), ServerError
                 target
                     .execute(
                         "UPDATE muster.key_copies SET round_id = NULL WHERE move_id = $1",
-                        &[&own.id],
+                        &[&candidate.id],
                     )
                     .await?;
             }
             let sql = "WITH key AS (UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $2 AND $3)
                 UPDATE muster.key_moves SET state = 'cancelled' WHERE id = $1";
-            source.execute(sql, &[&own.id, &key, &(own.state == "switched")]).await?;
-            capture::drop_triggers(source, own.id, progress).await?;
+            source.execute(sql, &[&candidate.id, &key, &(candidate.state == "switched")]).await?;
+            capture::drop_triggers(source, candidate.id, progress).await?;
         }
         for client in clients {
             delete_copy(client, key, None, progress).await?;
         }
-        let Some(own) = own else {
+        let Some(own_state) = unfinished_move else {
             return Err(create_error(format!("no move of the key {key:?} is in progress")));
         };
-        clients[own.source_index]
-            .execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own.id])
+        clients[own_state.source_index]
+            .execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own_state.id])
             .await?;
         Ok(())
     };
@@ -463,20 +477,22 @@ pub async fn purge_shard_key(options: MoveOptions<'_>) -> Result<u64, ServerErro
     let run_purge = async |clients: &[Client]| {
         let mut row_count = 0;
         let generations = read_generations(clients, key).await?;
-        for own in list_moves(clients, key).await?.iter().filter(|own| own.state == "finished") {
-            let source = &clients[own.source_index];
-            if generations.iter().all(|&generation| generation <= generations[own.source_index]) {
+        for item in
+            list_moves(clients, key).await?.iter().filter(|candidate| candidate.state == "finished")
+        {
+            let source = &clients[item.source_index];
+            if generations.iter().all(|&generation| generation <= generations[item.source_index]) {
                 return Err(create_error(format!(
                     "no other shard has the key {key:?}, so shard {} may have its only rows",
-                    own.source_index
+                    item.source_index
                 )));
             }
-            let layout = Layout::load(source, &own.layout, key, false).await?;
+            let layout = Layout::load(source, &item.layout, key, false).await?;
             rows::check_unreferenced(source, &layout).await?;
             capture::add_constraints(source, &layout, key, progress).await?;
             row_count += rows::delete_rows(source, &layout, progress).await?;
-            capture::drop_triggers(source, own.id, progress).await?;
-            source.execute("DELETE FROM muster.key_moves WHERE id = $1", &[&own.id]).await?;
+            capture::drop_triggers(source, item.id, progress).await?;
+            source.execute("DELETE FROM muster.key_moves WHERE id = $1", &[&item.id]).await?;
         }
         Ok(row_count)
     };

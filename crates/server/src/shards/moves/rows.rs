@@ -39,7 +39,7 @@ fn format_range(table: &Table, start: Option<&RowKey>, end: Option<&RowKey>) -> 
     let bounds = [(">", start), ("<=", end)].map(|(operator, key)| {
         let Some(key) = key else { return "true".to_owned() };
         let values =
-            table.format_key_casts(|index| quote_literal(key.get(index).map_or("", |own| own)));
+            table.format_key_casts(|index| quote_literal(key.get(index).map_or("", |item| item)));
         format!("({}) {operator} ({values})", table.format_primary_key())
     });
     bounds.join(" AND ")
@@ -77,8 +77,8 @@ async fn wait_for_streams(client: &Client) -> Result<(), ServerError> {
 }
 
 fn list_written_columns(table: &Table) -> String {
-    let columns = table.columns.iter().filter(|own| !own.is_generated);
-    Vec::from_iter(columns.map(|own| own.name.as_str())).join(", ")
+    let columns = table.columns.iter().filter(|column| !column.is_generated);
+    Vec::from_iter(columns.map(|column| column.name.as_str())).join(", ")
 }
 
 /// Deletes the rows of the key, children first. Returns their number.
@@ -129,7 +129,7 @@ pub(super) async fn check_unreferenced(
     for table in &layout.tables {
         for reference in &table.foreign_keys {
             let Some(parent) =
-                layout.find_table(&reference.table_name).filter(|own| own.is_moved())
+                layout.find_table(&reference.table_name).filter(|table| table.is_moved())
             else {
                 continue;
             };
@@ -163,7 +163,7 @@ pub(super) async fn find_table_with_rows<'a>(
 ) -> Result<Option<&'a str>, ServerError> {
     for table in layout
         .iter_moved_tables()
-        .filter(|own| !layout.find_parent(own).is_some_and(Table::is_moved))
+        .filter(|moved_table| !layout.find_parent(moved_table).is_some_and(Table::is_moved))
     {
         let membership = layout.format_membership(table, "own");
         let sql =
@@ -221,7 +221,7 @@ impl Copier<'_> {
     /// Compares the moved and the shared tables. Returns the number of the key's rows.
     pub async fn compare_tables(&self) -> Result<u64, ServerError> {
         let mut row_count = 0;
-        for table in self.layout.tables.iter().filter(|own| own.is_moved() || own.is_shared) {
+        for table in self.layout.tables.iter().filter(|table| table.is_moved() || table.is_shared) {
             let mut start = None;
             loop {
                 self.begin_round().await?;
@@ -283,7 +283,7 @@ impl Copier<'_> {
         }));
         // All deletions come first, because a unique value can pass from one row to another.
         let deletions =
-            changes.iter().rev().map(|(table, own)| create_deletion_sql(self.layout, table, own));
+            changes.iter().rev().map(|(table, item)| create_deletion_sql(self.layout, table, item));
         self.target.batch_execute(&Vec::from_iter(deletions).join(";")).await?;
         for (table, condition) in &changes {
             self.copy_rows(table, condition).await?;
@@ -335,7 +335,7 @@ impl Copier<'_> {
                     SELECT CASE WHEN state.is_member THEN hashtextextended(ROW({})::text COLLATE \"C\", 0) END AS digest,
                            'the row ' || {}::text || {problem} AS problem
                     FROM {} AS own, LATERAL (SELECT {membership} OFFSET 0) AS state (is_member) WHERE {condition} OFFSET 0) AS summaries",
-                Vec::from_iter(table.columns.iter().map(|own| format!("own.{}", own.name))).join(", "),
+                Vec::from_iter(table.columns.iter().map(|column| format!("own.{}", column.name))).join(", "),
                 table.format_key_texts("own"),
                 table.format_relation(),
             );
@@ -370,14 +370,14 @@ impl Copier<'_> {
     /// An expression for what is wrong with the target's row `own`, or NULL.
     fn format_target_problem(&self, table: &Table) -> String {
         let layout = self.target_layout;
-        let Some(table) = layout.find_table(&table.name).filter(|own| own.is_moved()) else {
+        let Some(table) = layout.find_table(&table.name).filter(|table| table.is_moved()) else {
             return "NULL".to_owned();
         };
         let references = table.foreign_keys.iter().map(|reference| {
             let parent = layout.find_table(&reference.table_name);
             let membership = parent
-                .filter(|own| own.is_moved())
-                .map(|own| layout.format_membership(own, "referenced"));
+                .filter(|parent| parent.is_moved())
+                .map(|parent| layout.format_membership(parent, "referenced"));
             let condition = format!(
                 "{} AND (SELECT {} FROM {} AS referenced WHERE {}) IS NOT TRUE",
                 reference.format_presence("own"),

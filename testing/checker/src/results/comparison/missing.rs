@@ -28,8 +28,9 @@ impl Comparison<'_> {
             let mut shown_ranks = (self.shown.iter())
                 .filter(|(_, (_, row))| !self.may_exceed_limit(row))
                 .filter_map(|(&key, _)| get_ranks(key));
-            get_ranks(key)
-                .is_some_and(|own| shown_ranks.any(|other| own.0 < other.0 && own.1 < other.1))
+            get_ranks(key).is_some_and(|ranks| {
+                shown_ranks.any(|other| ranks.0 < other.0 && ranks.1 < other.1)
+            })
         };
         for (rank, row) in self.evidence.expected.iter().enumerate() {
             let key = row.key;

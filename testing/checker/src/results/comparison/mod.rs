@@ -212,8 +212,9 @@ impl<'a> Comparison<'a> {
         let may_be_retained =
             self.previous_keys.contains(&key) || self.limit != usize::MAX || self.query.is_count();
         let is_decided = self.evidence.verdicts.decided_keys.contains(&key);
-        let is_unconfirmed = self.evidence.variants.iter().any(|own| own.origin.has_last_copy)
-            && self.evidence.list_unconfirmed_keys(self.observation).contains(&key);
+        let is_unconfirmed =
+            self.evidence.variants.iter().any(|variant| variant.origin.has_last_copy)
+                && self.evidence.list_unconfirmed_keys(self.observation).contains(&key);
         self.evidence.variants.iter().filter_map(move |variant| {
             let row = variant.rows.get(&key)?;
             let is_written = variant.written_keys.contains(&key);

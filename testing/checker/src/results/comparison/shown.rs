@@ -64,7 +64,8 @@ impl Comparison<'_> {
         let window_size = get_window_size(&self.result.view);
         let window = self.evidence.confirmed.iter().take(window_size);
         // A row that sorts before a member of the window has left because it was changed.
-        let mut later_rows = self.result.get_rows().iter().skip_while(|own| own.key != row.key);
+        let mut later_rows =
+            self.result.get_rows().iter().skip_while(|candidate| candidate.key != row.key);
         !self.result.is_complete
             && self.may_exceed_limit(row)
             && self.previous_keys.contains(&row.key)
@@ -106,8 +107,9 @@ impl Comparison<'_> {
         if member.is_none() && self.is_retained(row, expected.is_some()) {
             return Ok(());
         }
-        let own = expected.filter(|_| self.is_affected(key));
-        let candidates = Vec::from_iter(own.into_iter().chain(self.list_variant_rows(key)));
+        let own_expected = expected.filter(|_| self.is_affected(key));
+        let candidates =
+            Vec::from_iter(own_expected.into_iter().chain(self.list_variant_rows(key)));
         // A row that stays for its write follows the newest copy of its root, which need not match.
         let is_newer_copy = expected.is_none() && member.is_none() && self.is_one_image(row);
         let is_explained = |(index, value): (u32, &Value)| {
@@ -136,7 +138,7 @@ impl Comparison<'_> {
                 (Rule::Visibility, format!("{text} is shown, but a write removes it"))
             }
             (Some(expected), _) => {
-                let rule = if own.is_some() { Rule::Visibility } else { Rule::Membership };
+                let rule = if own_expected.is_some() { Rule::Visibility } else { Rule::Membership };
                 (rule, format!("it shows {text}; expected {}", format_row(expected)))
             }
         };
@@ -149,7 +151,9 @@ impl Comparison<'_> {
     fn is_retained(&self, row: &Row, is_expected: bool) -> bool {
         let has_witness_write = || {
             let mut tables = self.query.sources[1..].iter().map(|source| source.table);
-            tables.any(|table| self.evidence.written_rows.keys().any(|(own, _)| *own == table))
+            tables.any(|table| {
+                self.evidence.written_rows.keys().any(|(candidate, _)| *candidate == table)
+            })
         };
         self.previous_keys.contains(&row.key)
             && row.content.has_pending_writes

@@ -36,14 +36,15 @@ impl Case<'_> {
         let unwritten_count = entries.keys().filter(|key| !self.has_undecided_write(key)).count();
         let mut statements = (history.iter_pending(history.device.decided_id, self.writes))
             .flat_map(|mutation| &mutation.plan.statements)
-            .filter(|own| {
-                own.get_table().is_none_or(|table| table.name == plan.sources[0].table.name)
+            .filter(|item| {
+                item.get_table().is_none_or(|table| table.name == plan.sources[0].table.name)
             });
         let is_plain = plan.sources.len() == 1
             && plan.hashing.is_none()
             && (is_exhaustive || unwritten_count >= get_limit(plan))
-            && statements
-                .all(|own| own.has_key() && own.filter.is_none() && own.conflict.is_none());
+            && statements.all(|statement| {
+                statement.has_key() && statement.filter.is_none() && statement.conflict.is_none()
+            });
         self.check(!is_plain, Rule::NeedlessHold, || "it is held".to_owned())
     }
 }

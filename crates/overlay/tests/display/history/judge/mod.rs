@@ -197,12 +197,13 @@ impl History {
             }
             let member_keys = confirmed.entries.keys().cloned().collect();
             let mut member_versions =
-                self.shown.get(&id).map(|own| own.member_versions.clone()).unwrap_or_default();
+                self.shown.get(&id).map(|item| item.member_versions.clone()).unwrap_or_default();
             member_versions.extend(confirmed.entries.keys().map(|key| (key.clone(), version)));
             let keys = result.rows.iter().map(|row| row.get_key().to_vec());
             let earlier_rejections =
                 keys.filter(|key| !confirmed.entries.contains_key(key)).map(|key| {
-                    let ids = self.shown.get(&id).and_then(|own| own.earlier_rejections.get(&key));
+                    let ids =
+                        self.shown.get(&id).and_then(|item| item.earlier_rejections.get(&key));
                     (key, ids.unwrap_or(&writes.rejected_ids).clone())
                 });
             shown.push((
@@ -278,10 +279,11 @@ impl Case<'_> {
         if let Output::Rows { .. } = self.query.plan.output {
             self.result.rows.iter().try_for_each(|row| self.check_shown_row(row))?;
             // A closed query does not follow the writes and the rejections one by one.
-            let previous =
-                self.previous.filter(|own| !own.is_interrupted || own.writes == *self.writes);
+            let previous = self
+                .previous
+                .filter(|previous| !previous.is_interrupted || previous.writes == *self.writes);
             for (previous, row) in
-                previous.iter().flat_map(|own| own.result.rows.iter().map(move |row| (own, row)))
+                previous.iter().flat_map(|item| item.result.rows.iter().map(move |row| (item, row)))
             {
                 if !has_row(self.result, row.get_key()) {
                     self.check_removed_row(previous, row)?;
@@ -301,7 +303,7 @@ impl Case<'_> {
         let table = &self.query.plan.sources[0].table.name.name;
         self.targets
             .iter()
-            .filter(move |((name, own), _)| name == table && own == key)
+            .filter(move |((name, candidate), _)| name == table && candidate == key)
             .map(|(_, id)| *id)
     }
 
@@ -368,10 +370,9 @@ impl Case<'_> {
             Rule::Flags,
             || "it exceeds its LIMIT".to_owned(),
         )?;
-        if let Some(previous) = self
-            .previous
-            .filter(|own| !own.is_interrupted && !self.query.is_paged && !self.history.is_restarted)
-        {
+        if let Some(previous) = self.previous.filter(|previous| {
+            !previous.is_interrupted && !self.query.is_paged && !self.history.is_restarted
+        }) {
             let is_copied = |old: &Arc<Row>| {
                 result.rows.iter().any(|new| is_displayed_alike(old, new) && !Arc::ptr_eq(old, new))
             };
@@ -387,8 +388,9 @@ impl Case<'_> {
         if !self.has_one_writer() {
             let is_accounted_for = |row: &ResultRow| {
                 has_row(result, &row.key)
-                    || self
-                        .is_true_later(|rows| rows.iter().take(limit).all(|own| own.key != row.key))
+                    || self.is_true_later(|rows| {
+                        rows.iter().take(limit).all(|candidate| candidate.key != row.key)
+                    })
             };
             let holds = matches!(self.query.plan.output, Output::Groups { .. })
                 || self.expected.iter().take(limit).all(is_accounted_for);
@@ -470,7 +472,7 @@ impl Case<'_> {
             };
             let is_computed_by_server = |index: usize| {
                 &*columns[index].0 == "number"
-                    || row.get_predicted_columns().any(|own| own == index)
+                    || row.get_predicted_columns().any(|column| column == index)
             };
             row.get_values().iter().enumerate().all(|(index, value)| {
                 *value == expected.values[index]
@@ -491,15 +493,16 @@ impl Case<'_> {
             .flat_map(|source| &source.link)
             .any(|link| link.parent > 0 && link.kind == LinkKind::Subquery);
         // A written row that was undecided when it was written stays until its verdict.
-        let may_retain_write = self.previous.is_some_and(|own| own.result.is_awaiting_confirmation)
-            && match plan.output {
-                Output::Rows { .. } => self.result.rows.iter().any(|row| {
-                    self.has_undecided_write(row.get_key())
-                        && !self.expected.iter().any(|own| own.key == row.get_key())
-                }),
-                // The list with the same predicate is judged in its place.
-                Output::Groups { .. } => self.history.list_twin_ids(&plan.name).len() > 1,
-            };
+        let may_retain_write =
+            self.previous.is_some_and(|previous| previous.result.is_awaiting_confirmation)
+                && match plan.output {
+                    Output::Rows { .. } => self.result.rows.iter().any(|row| {
+                        self.has_undecided_write(row.get_key())
+                            && !self.expected.iter().any(|candidate| candidate.key == row.get_key())
+                    }),
+                    // The list with the same predicate is judged in its place.
+                    Output::Groups { .. } => self.history.list_twin_ids(&plan.name).len() > 1,
+                };
         let holds = holds
             || self.result.is_awaiting_confirmation
                 && (is_nested
@@ -512,7 +515,7 @@ impl Case<'_> {
     fn check_restart(&self, other: &QueryResult) -> Result<(), Violation> {
         let mut pairs = self.result.rows.iter().zip(other.rows.iter());
         let is_equal = self.result.rows.len() == other.rows.len()
-            && pairs.all(|(own, other)| is_displayed_alike(own, other));
+            && pairs.all(|(item, other)| is_displayed_alike(item, other));
         self.check(is_equal, Rule::Restart, || format!("after a restart {}", format_result(other)))
     }
 

@@ -16,7 +16,7 @@ impl Case<'_> {
         let was_shown = self.previous.is_some_and(|previous| has_row(&previous.result, key));
         let is_received = self.confirmed.entries.contains_key(key);
         let is_member = is_received || self.is_refilled(key);
-        let has_key = |rows: &[ResultRow]| rows.iter().any(|own| own.key == key);
+        let has_key = |rows: &[ResultRow]| rows.iter().any(|row| row.key == key);
         if !(is_member || self.follows_window(key) || was_shown && self.has_undecided_write(key)) {
             let disproof = history.find_disproof(self.query, key);
             self.check(disproof.is_none(), Rule::StaleGhost, || {
@@ -29,7 +29,7 @@ impl Case<'_> {
         let is_pending_insert = |id: MutationId| {
             let mut statements = history.device.mutations[id as usize - 1].0.plan.statements.iter();
             !self.writes.rejected_ids.contains(&id)
-                && statements.any(|own| own.action == Action::Insert)
+                && statements.any(|statement| statement.action == Action::Insert)
         };
         let is_real = || history.versions.iter().any(|version| exists(&version.database));
         let has_insert =
@@ -45,20 +45,20 @@ impl Case<'_> {
             let is_possible = versions.any(|version| self.is_expected_at(version, key));
             self.check(is_possible, Rule::RollbackGhost, describe)?;
         }
-        match self.expected.iter().find(|own| own.key == key) {
+        match self.expected.iter().find(|candidate| candidate.key == key) {
             Some(expected)
                 if (self.has_one_writer() || is_received && !self.truth.is_undefined)
                     && !self.is_behind_rejection() =>
             {
                 // A partner's confirmed value stays when the device cannot tell that a write changed it.
                 let may_be_outdated = |index: usize| {
-                    !matches!(self.query.plan.fields[index].expr, Expr::Column(own) if own.source == 0)
+                    !matches!(self.query.plan.fields[index].expr, Expr::Column(column) if column.source == 0)
                         && self.query.plan.sources.len() > 1
                         && (self.result.is_awaiting_confirmation || !self.has_one_writer())
                 };
                 let is_sound = |(index, value): (usize, &Value)| {
                     [&Value::Unknown, &expected.values[index]].contains(&value)
-                        || row.get_predicted_columns().any(|own| own == index)
+                        || row.get_predicted_columns().any(|column| column == index)
                         || may_be_outdated(index)
                 };
                 self.check(
@@ -94,7 +94,7 @@ impl Case<'_> {
     /// Whether a refill has added the root `key`, and a node with more spare rows would have sent it.
     fn is_refilled(&self, key: &[u8]) -> bool {
         let device = &self.history.device;
-        let mut queries = device.queries.iter().filter(|own| std::ptr::eq(own.1, self.query));
+        let mut queries = device.queries.iter().filter(|query| std::ptr::eq(query.1, self.query));
         queries.any(|(&id, _)| device.overlay.get_entry(id, key).is_some())
             && self.matches_without_limit(key)
     }
@@ -124,7 +124,7 @@ impl Case<'_> {
 
     /// Whether the root `key` reaches `target` in some version, or with the writes applied.
     fn was_ever_linked(&self, key: &[u8], target: &(Name, Vec<u8>)) -> bool {
-        (self.history.versions.iter().map(|own| &own.database))
+        (self.history.versions.iter().map(|version| &version.database))
             .chain([&self.truth.database])
             .any(|database| is_linked(database, &self.query.plan, key, target))
     }
@@ -144,7 +144,8 @@ impl Case<'_> {
                 && !targets.iter().any(|target| self.was_ever_linked(row.get_key(), target))
         });
         unaffected_rows.skip(limit).try_for_each(|row| {
-            let was_shown = self.previous.is_some_and(|own| has_row(&own.result, row.get_key()));
+            let was_shown =
+                self.previous.is_some_and(|previous| has_row(&previous.result, row.get_key()));
             self.check(was_shown && !targets.is_empty(), Rule::Overflow, || {
                 format!("row {:?} is beyond the LIMIT", row.get_values())
             })
@@ -157,8 +158,10 @@ impl Case<'_> {
             || is_member && (self.result.is_awaiting_confirmation || !self.has_one_writer());
         let is_pending =
             |id: &MutationId| !self.writes.rejected_ids.contains(id) || self.is_behind_rejection();
-        let targets =
-            self.targets.iter().filter(|(own, id)| is_pending(id) && self.is_linked_table(&own.0));
+        let targets = self
+            .targets
+            .iter()
+            .filter(|(item, id)| is_pending(id) && self.is_linked_table(&item.0));
         // Without every row, the device cannot always tell what a written row is linked to.
         let may_be_linked = || {
             !self.history.knows_every_row
@@ -175,13 +178,13 @@ impl Case<'_> {
         let plan = &self.query.plan;
         let is_uncertain = |index: usize| {
             row.get_values().get(index) == Some(&Value::Unknown)
-                || row.get_predicted_columns().any(|own| own == index)
+                || row.get_predicted_columns().any(|column| column == index)
         };
         let mut members = self
             .confirmed
             .entries
             .values()
-            .map(|own| Row::from_entry(&self.query.device_plan, own).unwrap());
+            .map(|entry| Row::from_entry(&self.query.device_plan, entry).unwrap());
         !self.confirmed.is_exhaustive
             && (plan.order.iter().any(|key| is_uncertain(key.index))
                 || members.all(|member| member.get_sort_key() < row.get_sort_key()))
@@ -191,10 +194,12 @@ impl Case<'_> {
     fn may_concern_row(&self, id: MutationId, key: &[u8]) -> bool {
         let (history, root_table) = (self.history, &self.query.plan.sources[0].table.name.name);
         let mut statements =
-            history.iter_pending(id, self.writes).flat_map(|own| &own.plan.statements);
+            history.iter_pending(id, self.writes).flat_map(|item| &item.plan.statements);
         statements.any(|statement| statement.rows.len() > 1)
             || list_targets(&history.device.mutations[id as usize - 1].0).iter().any(
-                |(table, own)| self.is_linked_table(table) || table == root_table && own == key,
+                |(table, candidate)| {
+                    self.is_linked_table(table) || table == root_table && candidate == key
+                },
             )
     }
 
@@ -211,7 +216,7 @@ impl Case<'_> {
             describe,
         )?;
 
-        let is_in_limit = |rows: &[ResultRow]| rows.iter().take(limit).any(|own| own.key == key);
+        let is_in_limit = |rows: &[ResultRow]| rows.iter().take(limit).any(|row| row.key == key);
         let is_expected = |version, writes| {
             self.list_expected_rows(version, writes, None).is_some_and(|rows| is_in_limit(&rows))
         };
@@ -225,7 +230,7 @@ impl Case<'_> {
         }
         // A checkpoint can be held, but a rollback cannot wait.
         let is_unavoidable = (has_new_rejection || self.is_behind_rejection())
-            && [false, true].into_iter().any(|own| self.is_forbidden_in_twin(previous, row, own));
+            && [false, true].into_iter().any(|item| self.is_forbidden_in_twin(previous, row, item));
         self.check(is_unavoidable, Rule::Flicker, describe)?;
         self.check(self.result.is_awaiting_confirmation, Rule::Flags, describe)
     }

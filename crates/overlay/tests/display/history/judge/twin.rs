@@ -21,8 +21,10 @@ impl<'a> Twins<'a> {
         let history = case.history;
         let get_server = |ordinal| &history.versions[history.checkpoint_versions[ordinal as usize]];
         let memberships = history.device.queries.values().filter_map(|query| {
-            let confirmed =
-                query.confirmed.as_ref().filter(|own| own.progress.ordinal >= ordinal)?;
+            let confirmed = query
+                .confirmed
+                .as_ref()
+                .filter(|confirmed| confirmed.progress.ordinal >= ordinal)?;
             Some((query, confirmed, &get_server(confirmed.progress.ordinal).database))
         });
         Self { case, server: get_server(ordinal), memberships: memberships.collect() }
@@ -37,7 +39,9 @@ impl<'a> Twins<'a> {
             plan: &query.plan,
             parameters: &query.parameters,
             database: &self.server.database,
-            mutations: mutations.map(|own| (&*own.plan, &own.parameters[..])).collect(),
+            mutations: mutations
+                .map(|mutation| (&*mutation.plan, &mutation.parameters[..]))
+                .collect(),
             goal,
         }
     }
@@ -49,8 +53,8 @@ impl<'a> Twins<'a> {
             &self.memberships
         {
             let rows = history.device.written_rows.iter();
-            let rows = rows.filter(|own| *is_paged && own.0 == plan.sources[0].table.name.name);
-            let goals = (rows.map(|own| Goal::SameEntry(&own.1)))
+            let rows = rows.filter(|row| *is_paged && row.0 == plan.sources[0].table.name.name);
+            let goals = (rows.map(|row| Goal::SameEntry(&row.1)))
                 .chain((!is_paged).then_some(Goal::SameMembership(*window_size)));
             requirements.extend(goals.map(|goal| Requirement {
                 plan,
@@ -94,12 +98,12 @@ impl<'a> Twins<'a> {
         let is_hidden_at = |&version: &usize| {
             let database = &history.versions[version].database;
             let mut queries = history.device.queries.values();
-            queries.all(|own| {
-                own.fetch_entries(database) == own.fetch_entries(&database.with_edits(&unlink))
+            queries.all(|query| {
+                query.fetch_entries(database) == query.fetch_entries(&database.with_edits(&unlink))
             })
         };
-        let mut member_versions = (history.checkpoint_versions.iter()).filter(|&own| {
-            changed_version <= Some(own) && Some(own) <= previous.member_versions.get(key)
+        let mut member_versions = (history.checkpoint_versions.iter()).filter(|&version| {
+            changed_version <= Some(version) && Some(version) <= previous.member_versions.get(key)
         });
         member_versions.all(is_hidden_at)
             && (self.keeps_memberships(&unlink)
@@ -188,7 +192,7 @@ impl Case<'_> {
         let (key, database) = (row.get_key(), &self.history.versions[self.version].database);
         let matches =
             database.run_query(&self.query.plan, &self.query.parameters).get_unlimited_result();
-        matches.iter().skip(self.confirmed.entries.len()).any(|own| own.key == key)
+        matches.iter().skip(self.confirmed.entries.len()).any(|candidate| candidate.key == key)
             && (!self.may_be_pushed_out(row)
                 || self.history.previous_writes.rejected_ids != self.writes.rejected_ids)
             && self.iter_root_writes(key).all(|id| self.writes.rejected_ids.contains(&id))

@@ -22,7 +22,7 @@ type ReferenceKey = (DefinitionId, Vec<u8>);
 
 /// The references that the light devices of one process share.
 #[derive(Debug, Default)]
-pub struct LightSets {
+pub struct DigestOnlySets {
     references: Mutex<BTreeMap<ReferenceKey, SharedReference>>,
 }
 
@@ -32,7 +32,7 @@ pub(super) enum Role {
     Compare(Arc<Reference>),
 }
 
-impl LightSets {
+impl DigestOnlySets {
     pub const fn new() -> Self {
         Self { references: Mutex::new(BTreeMap::new()) }
     }
@@ -42,7 +42,7 @@ impl WorkingSet {
     /// Call it after `start_reconciliation`. `is_new` means that the store had no such set.
     pub fn assign_light_role(&mut self, parameters: &[Value], is_new: bool) {
         let (Some(sets), Some(reconciliation)) =
-            (self.format.faults.light_sets, &mut self.reconciliation)
+            (self.format.faults.digest_only_sets, &mut self.reconciliation)
         else {
             return;
         };

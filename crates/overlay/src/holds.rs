@@ -22,7 +22,7 @@ impl Overlay {
         let is_plain =
             query.sources.len() == 1 && query.plan.limit.is_none() && query.unhashed.is_none();
         !members.is_partial
-            && !self.faults.skip_gate
+            && !self.faults.skip_query_hold
             && (is_unpredicted
                 || (!is_plain || self.faults.hold_written_queries)
                     && query.is_written(&self.log, watermark)
@@ -62,10 +62,10 @@ impl Overlay {
             backups.extend(registered.map(start_trial));
         }
         let mut transitions = BTreeMap::new();
-        for (id, backup) in backups.iter_mut().filter(|own| candidate_ids.contains(&own.0)) {
+        for (id, backup) in backups.iter_mut().filter(|backup| candidate_ids.contains(&backup.0)) {
             let link_ordinal = link_ordinals.get(id).copied().unwrap_or(ordinal);
             transitions
-                .extend(self.test_transition(*id, backup, link_ordinal).map(|own| (*id, own)));
+                .extend(self.test_transition(*id, backup, link_ordinal).map(|item| (*id, item)));
         }
         let copy_members = |(id, _): &(QueryId, _)| Some((*id, self.get_members(*id)?.clone()));
         let new_members = match transitions.is_empty() {

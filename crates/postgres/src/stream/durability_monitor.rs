@@ -1,4 +1,4 @@
-//! The durability gate: PostgreSQL streams a commit before the synchronous standbys have it, and a
+//! The durability monitor: PostgreSQL streams a commit before the synchronous standbys have it, and a
 //! failover can still lose it.
 
 use std::convert::Infallible;
@@ -37,10 +37,10 @@ const FLUSH_SQL: &str = "
                  WHERE sync_state IN ('sync', 'quorum') AND flush_lsn IS NOT NULL
                  ORDER BY flush_lsn DESC)";
 
-/// A transaction with its share of the memory budget of the gate's queue.
+/// A transaction with its share of the memory budget of the monitor's queue.
 pub(super) type QueuedTransaction = (DecodedTransaction, OwnedSemaphorePermit);
 
-pub(super) struct Gate {
+pub(super) struct DurabilityMonitor {
     upstream: Arc<Upstream>,
     session: DatabaseSession,
     topology: Topology,
@@ -51,7 +51,7 @@ pub(super) struct Gate {
     standalone_until: Option<Instant>,
 }
 
-impl Gate {
+impl DurabilityMonitor {
     pub fn new(upstream: Arc<Upstream>, session: DatabaseSession, topology: Topology) -> Self {
         Self {
             upstream,
@@ -134,7 +134,7 @@ impl Gate {
         self.rate_limiter.until_ready().await;
     }
 
-    /// The relay's gate has the same transactions, except the barriers that this node commits itself.
+    /// The relay's monitor has the same transactions, except the barriers that this node commits itself.
     async fn wait_for_relay(&mut self, transaction: &DecodedTransaction) {
         if transaction.end_lsn <= self.durable_lsn || self.standalone_until.is_some() {
             return;

@@ -13,7 +13,7 @@ use crate::row_state::{Phase, RowState};
 use crate::tables::{ANY_ORDINAL, Presence, RowId, is_unknown};
 
 #[derive(Clone, Default)]
-pub(super) struct UnplacedWrites {
+pub(super) struct WritesWithUnknownTargets {
     /// For each written row, how many members that the device cannot name it may remove or move.
     rows: HashMap<RowId, u32>,
     removal_count: u64,
@@ -21,7 +21,7 @@ pub(super) struct UnplacedWrites {
     pub evidence_rows: HashSet<RowId>,
 }
 
-impl UnplacedWrites {
+impl WritesWithUnknownTargets {
     pub fn is_empty(&self) -> bool {
         self.rows.is_empty()
     }
@@ -54,10 +54,10 @@ impl UnplacedWrites {
         for row in changed_rows {
             self.removal_count -= u64::from(self.rows.remove(row).unwrap_or(0));
             self.evidence_rows.remove(row);
-            let is_unplaced = |&source: &usize| {
-                source > 0 && is_unplaced(rows, None, source, row) && {
+            let has_unknown_target = |&source: &usize| {
+                source > 0 && has_unknown_target(rows, None, source, row) && {
                     self.evidence_rows.insert(row.clone());
-                    is_unplaced(rows, Some(snapshot), source, row)
+                    has_unknown_target(rows, Some(snapshot), source, row)
                 }
             };
             let count_removals = |source| {
@@ -67,14 +67,19 @@ impl UnplacedWrites {
             };
             let hashed_rows =
                 unhashed_rows.filter(|_| rows.query.hashed_tables.contains(&row.table));
-            let hashed_counts = hashed_rows.into_iter().flat_map(|own| {
-                (own.query.iter_sources(row.table))
+            let hashed_counts = hashed_rows.into_iter().flat_map(|hashed_row| {
+                (hashed_row.query.iter_sources(row.table))
                     .filter(|&source| {
-                        may_remove_hashed_member(own.query, source, &own.get_state(row))
+                        may_remove_hashed_member(
+                            hashed_row.query,
+                            source,
+                            &hashed_row.get_state(row),
+                        )
                     })
-                    .map(|source| count_roots_max(own.query, source))
+                    .map(|source| count_roots_max(hashed_row.query, source))
             });
-            let counts = rows.query.iter_sources(row.table).filter(is_unplaced).map(count_removals);
+            let counts =
+                rows.query.iter_sources(row.table).filter(has_unknown_target).map(count_removals);
             if let Some(count) = counts.chain(hashed_counts).reduce(u32::saturating_add) {
                 self.removal_count += u64::from(count);
                 self.rows.insert(row.clone(), count);
@@ -138,15 +143,20 @@ fn get_own_value(state: &RowState, column: usize) -> &Value {
 }
 
 /// Without a `snapshot`, only the writes and the query's own membership count.
-fn is_unplaced(rows: &QueryRows, snapshot: Option<&Snapshot>, source: usize, row: &RowId) -> bool {
+fn has_unknown_target(
+    rows: &QueryRows,
+    snapshot: Option<&Snapshot>,
+    source: usize,
+    row: &RowId,
+) -> bool {
     let state = rows.get_state(row);
     let (query, compiled) = (rows.query, &rows.query.sources[source]);
     if !state.is_written {
         return false;
     }
     let is_changed = |column| state.is_changed(column);
-    let proven =
-        snapshot.map(|own| Prover::new(own, Standard::Strict).test_single_row(source, &row.key));
+    let proven = snapshot
+        .map(|snapshot| Prover::new(snapshot, Standard::Strict).test_single_row(source, &row.key));
     let before = match proven {
         _ if state.confirmed_sources.contains(&source) => Truth::True,
         _ if state.is_new => Truth::NotTrue,

@@ -14,7 +14,7 @@ use crate::sets::{SetError, ShownSet};
 use crate::write_log::WriteLog;
 use crate::{MutationId, QueryId};
 
-pub(super) struct Evidence {
+pub(super) struct ClosedQueryMembership {
     /// Its id in the overlay.
     pub id: QueryId,
     pub confirmed: Confirmed,
@@ -48,7 +48,10 @@ impl Queries {
                 let Progress { watermark, ordinal } = confirmed.checkpoint.get_progress();
                 tables.extend(names.map(|name| {
                     let set_ordinal = self.overlay.find_unstored_ordinal(name, watermark);
-                    (name.clone(), set_ordinal.map_or(ordinal, |own| own.min(ordinal)))
+                    (
+                        name.clone(),
+                        set_ordinal.map_or(ordinal, |set_ordinal| set_ordinal.min(ordinal)),
+                    )
                 }));
             }
         }
@@ -71,14 +74,15 @@ impl Queries {
                 if is_open || plan.as_ref().is_some_and(|plan| !is_needed(plan, ordinal)) {
                     continue;
                 }
-                if !self.evidence.contains_key(&key)
+                if !self.closed_memberships.contains_key(&key)
                     && let Some(record) = self.store.load_query(&key, plan.as_ref())?
                     && self.can_show(&record.binding)
                 {
                     let (id, stored_set) = (self.create_query_id(), self.store.load_set(&key)?);
                     match self.install_record(log, id, record, stored_set) {
                         Ok(Some(confirmed)) => {
-                            self.evidence.insert(key.clone(), Evidence { id, confirmed });
+                            self.closed_memberships
+                                .insert(key.clone(), ClosedQueryMembership { id, confirmed });
                         }
                         failure => {
                             self.overlay.remove_query(id);
@@ -99,7 +103,8 @@ impl Queries {
         let (tables, mut ids) = (self.list_written_tables(), Vec::new());
         for set_id in Vec::from_iter(self.by_id.keys().copied()) {
             let Query { subscription, working_set, target, .. } = &self.by_id[&set_id];
-            let prepared = subscription.as_ref().and_then(|own| own.prepared_set.as_ref());
+            let prepared =
+                subscription.as_ref().and_then(|subscription| subscription.prepared_set.as_ref());
             let (Some(prepared), Some(working), Some(binding)) =
                 (prepared, working_set, target.clone())
             else {
@@ -108,7 +113,7 @@ impl Queries {
             let table = &binding.plan.sources[0].table.name;
             if self.faults.is_light()
                 || prepared.watermark < self.log_start
-                || tables.iter().all(|own| own.0 != *table)
+                || tables.iter().all(|candidate| candidate.0 != *table)
             {
                 continue;
             }
@@ -148,7 +153,9 @@ impl Queries {
     }
 
     fn remove_evidence(&mut self, is_dropped: impl Fn(&str) -> bool) {
-        for (_, Evidence { id, .. }) in self.evidence.extract_if(.., |key, _| is_dropped(key)) {
+        for (_, ClosedQueryMembership { id, .. }) in
+            self.closed_memberships.extract_if(.., |key, _| is_dropped(key))
+        {
             self.overlay.remove_query(id);
         }
     }

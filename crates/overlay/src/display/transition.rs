@@ -27,7 +27,7 @@ pub(crate) struct Transition {
 }
 
 /// One query before and after a checkpoint.
-struct Gate<'a> {
+struct ResultComparison<'a> {
     former: &'a Display,
     /// The former entry of each root that the checkpoint changes.
     former_members: HashMap<&'a Key, Option<&'a Arc<Row>>>,
@@ -55,9 +55,13 @@ impl Display {
         let unhashed = members.create_unhashed();
         let rows =
             QueryRows::new(unhashed.as_ref().unwrap_or(members), log, environment.memberships);
-        let peers = environment.memberships.iter().copied().filter(|own| own.progress == progress);
+        let peers = environment
+            .memberships
+            .iter()
+            .copied()
+            .filter(|membership| membership.progress == progress);
         let peers = Vec::from_iter(peers);
-        let gate = Gate {
+        let comparison = ResultComparison {
             former,
             former_members: former_members.iter().map(|(key, row)| (key, row.as_ref())).collect(),
             trial: self,
@@ -68,17 +72,19 @@ impl Display {
             link_ordinal,
         };
         let has_hashed_root = self.query.get_hashed_root_table().is_some();
-        let is_ambiguous = has_hashed_root && gate.is_hashed_change_ambiguous();
+        let is_ambiguous = has_hashed_root && comparison.is_hashed_change_ambiguous();
         let is_guess = |key: &&Key| match has_hashed_root {
-            true => is_ambiguous && gate.former_members.get(key).is_some_and(Option::is_some),
-            false => gate.is_guess(key),
+            true => is_ambiguous && comparison.former_members.get(key).is_some_and(Option::is_some),
+            false => comparison.is_guess(key),
         };
-        let unchanged = former.entries.keys().filter(|key| !gate.former_members.contains_key(key));
-        let keys = gate.former_members.keys().copied().chain(unchanged);
-        let guesses = keys.clone().filter(is_guess).map(|key| (key.clone(), gate.was_shown(key)));
+        let unchanged =
+            former.entries.keys().filter(|key| !comparison.former_members.contains_key(key));
+        let keys = comparison.former_members.keys().copied().chain(unchanged);
+        let guesses =
+            keys.clone().filter(is_guess).map(|key| (key.clone(), comparison.was_shown(key)));
         let guesses = Vec::from_iter(guesses);
         let is_confirmed = |key: &&Key| {
-            (gate.was_shown(key) || gate.is_removal_rejected(key))
+            (comparison.was_shown(key) || comparison.is_removal_rejected(key))
                 && members.get_row(key).is_some()
                 && self.is_shown(key, members)
         };
@@ -111,7 +117,7 @@ impl Display {
 
     /// Whether a write that the last result shows has been rejected since.
     pub fn has_new_rollback(&self) -> bool {
-        self.changes.rollbacks.iter().any(|own| !own.mutations.is_empty())
+        self.changes.rollbacks.iter().any(|rollback| !rollback.mutations.is_empty())
     }
 
     fn is_shown(&self, key: &Key, members: &Members) -> bool {
@@ -123,14 +129,14 @@ impl Display {
         let Some((window, result)) = self.window.as_ref().zip(self.result.as_ref()) else {
             return false;
         };
-        let removal_count = self.unplaced_writes.get_removal_count_max();
+        let removal_count = self.unknown_target_writes.get_removal_count_max();
         !members.is_exhaustive
             && (!result.is_complete
                 || result.is_awaiting_confirmation && !window.is_filled_by(members, removal_count))
     }
 }
 
-impl Gate<'_> {
+impl ResultComparison<'_> {
     fn get_former_member(&self, key: &Key) -> Option<&Arc<Row>> {
         self.former_members.get(key).map_or_else(|| self.members.get_row(key), |row| *row)
     }
@@ -150,7 +156,8 @@ impl Gate<'_> {
     /// Whether the writes have removed the member `key`, and the checkpoint rejects one of those to it.
     fn is_removal_rejected(&self, key: &Key) -> bool {
         let (entry, root) = (self.former.entries.get(key), self.get_root_id(key));
-        let mut rows = self.former.changes.rollbacks.iter().flat_map(|own| own.iter_rows());
+        let mut rows =
+            self.former.changes.rollbacks.iter().flat_map(|rollback| rollback.iter_rows());
         entry.is_some_and(|entry| entry.member.is_some() && entry.row.is_none())
             && rows.any(|row| *row == root)
     }
@@ -246,7 +253,7 @@ impl Gate<'_> {
         let retention = self.trial.entries[key].get_retention();
         let columns = Vec::from_iter(self.rows.query.iter_link_columns(0));
         self.former.shown_ordinal >= self.link_ordinal
-            || retention.is_none_or(|own| !own.was_member)
+            || retention.is_none_or(|retention| !retention.was_member)
             || !(self.snapshot.get_proven_values(&self.get_root_id(key), &columns, Phase::After))
                 .contains(&Value::Unknown)
     }
@@ -276,9 +283,9 @@ impl Gate<'_> {
         let mutations = log.iter_after(range.watermark);
         let is_ambiguous = |row: &RowId| {
             let is_ambiguous_at = |source: usize| match source {
-                0 => {
-                    [self.former, self.trial].iter().any(|own| !own.identities.is_proven(&row.key))
-                }
+                0 => [self.former, self.trial]
+                    .iter()
+                    .any(|item| !item.identities.is_proven(&row.key)),
                 _ => !has_equal_list,
             };
             let is_unreferenced = |source: usize| {
@@ -289,7 +296,7 @@ impl Gate<'_> {
             log.is_written(row, range)
                 && query
                     .iter_sources(row.table)
-                    .any(|own| !is_unreferenced(own) && is_ambiguous_at(own))
+                    .any(|source| !is_unreferenced(source) && is_ambiguous_at(source))
         };
         let has_lost_row = |(key, entry): (&&Key, &Option<&Arc<Row>>)| {
             entry.is_some_and(|entry| self.was_shown(&get_root_key(&self.trial.query, entry)))

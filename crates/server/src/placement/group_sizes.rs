@@ -1,6 +1,6 @@
 //! The sizes of the groups, on which the nodes of a shard agree through `muster.censuses`.
 //!
-//! Each node reports its connected devices there. Placement uses only the *adopted* census, which
+//! Each node reports its connected devices there. Placement uses only the *active* table of group sizes, which
 //! any node replaces with the sum of the reports once the fleet has grown and settled. An outage
 //! and the storm after it therefore move no device.
 
@@ -18,22 +18,22 @@ use crate::node::Node;
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 /// Smaller groups than the largest this many are spread evenly enough by their hashes.
 const KEY_COUNT_MAX: usize = 2048;
-/// A census is adopted if more than this fraction of the devices is new in it.
+/// A table of group sizes is active if more than this fraction of the devices is new in it.
 const GROWTH_MIN: f64 = 0.1;
 /// The fleet has settled if at most this fraction has connected since the last exchange.
 const SETTLED_GROWTH_MAX: f64 = 0.02;
-/// The `url` of the adopted census.
-const ADOPTED: &str = "";
+/// The `url` of the active table of group sizes.
+const ACTIVE_GROUP_SIZES: &str = "";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Census {
+pub(crate) struct GroupSizes {
     /// The hash of the placement claim's name.
     pub claim: Option<u64>,
     /// By [`super::profile::Group::key`].
     pub device_counts: BTreeMap<u64, usize>,
 }
 
-impl Census {
+impl GroupSizes {
     pub fn new(claim: Option<u64>, counts: impl Iterator<Item = (u64, usize)>) -> Self {
         let mut sums = foldhash::HashMap::<u64, usize>::default();
         counts.for_each(|(key, count)| *sums.entry(key).or_default() += count);
@@ -64,10 +64,10 @@ impl Census {
     }
 
     /// A few devices in an outage, or at night, say little about the fleet.
-    fn should_replace(&self, adopted: &Self, previous: &Self) -> bool {
-        self.measure_growth(adopted) > GROWTH_MIN
+    fn should_replace(&self, active: &Self, previous: &Self) -> bool {
+        self.measure_growth(active) > GROWTH_MIN
             && self.measure_growth(previous) <= SETTLED_GROWTH_MAX
-            && 2 * self.count_devices() >= adopted.count_devices()
+            && 2 * self.count_devices() >= active.count_devices()
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -76,41 +76,49 @@ impl Census {
 }
 
 pub(crate) async fn exchange_censuses(node: Arc<Node>) {
-    let mut previous = Census::default();
+    let mut previous = GroupSizes::default();
     loop {
         // The registry reports this connection's failures.
-        previous = exchange_census(&node, &previous).await.unwrap_or_default();
+        previous = exchange_group_sizes(&node, &previous).await.unwrap_or_default();
         tokio::time::sleep(EXCHANGE_INTERVAL).await;
     }
 }
 
 /// Returns the sum of the reports. `previous` is the result of the last call.
-async fn exchange_census(node: &Node, previous: &Census) -> Result<Census, ServerError> {
+async fn exchange_group_sizes(
+    node: &Node,
+    previous: &GroupSizes,
+) -> Result<GroupSizes, ServerError> {
     let (claim, sessions) = (node.find_placement_claim(), node.sessions.list_sessions());
     let keys = sessions.iter().filter_map(|session| session.profile.find_key(claim));
-    write_census(node, &node.url, &Census::new(claim, keys.map(|key| (key, 1)))).await?;
+    write_group_sizes(node, &node.url, &GroupSizes::new(claim, keys.map(|key| (key, 1)))).await?;
 
     let sql = "SELECT url = $1, census FROM muster.censuses
         WHERE url = $1 OR url IN (SELECT url FROM muster.live_nodes)";
-    let (mut adopted, mut reports) = (None, Vec::new());
-    for row in node.control.query(sql, &[(&ADOPTED, Type::TEXT)]).await? {
-        let census = postcard::from_bytes::<Census>(row.get(1)).ok();
-        if row.get(0) { adopted = census } else { reports.extend(census) }
+    let (mut active, mut reports) = (None, Vec::new());
+    for row in node.control.query(sql, &[(&ACTIVE_GROUP_SIZES, Type::TEXT)]).await? {
+        let group_sizes = postcard::from_bytes::<GroupSizes>(row.get(1)).ok();
+        if row.get(0) { active = group_sizes } else { reports.extend(group_sizes) }
     }
-    let current = Census::sum_reports(&reports);
+    let current = GroupSizes::sum_reports(&reports);
     // A failover empties the table.
-    let mut census = adopted.clone().unwrap_or_else(|| lock(&node.router).get_census().clone());
-    if current.should_replace(&census, previous) {
-        census = current.clone();
+    let mut group_sizes =
+        active.clone().unwrap_or_else(|| lock(&node.router).get_group_sizes().clone());
+    if current.should_replace(&group_sizes, previous) {
+        group_sizes = current.clone();
     }
-    if adopted.as_ref() != Some(&census) && census.claim.is_some() {
-        write_census(node, ADOPTED, &census).await?;
+    if active.as_ref() != Some(&group_sizes) && group_sizes.claim.is_some() {
+        write_group_sizes(node, ACTIVE_GROUP_SIZES, &group_sizes).await?;
     }
-    lock(&node.router).set_census(census);
+    lock(&node.router).set_group_sizes(group_sizes);
     Ok(current)
 }
 
-async fn write_census(node: &Node, url: &str, census: &Census) -> Result<(), ServerError> {
+async fn write_group_sizes(
+    node: &Node,
+    url: &str,
+    group_sizes: &GroupSizes,
+) -> Result<(), ServerError> {
     let sql = "
         WITH expiry AS (
             DELETE FROM muster.censuses WHERE url IN (
@@ -119,9 +127,12 @@ async fn write_census(node: &Node, url: &str, census: &Census) -> Result<(), Ser
                 FOR UPDATE SKIP LOCKED))
         INSERT INTO muster.censuses AS old VALUES ($1, $2)
         ON CONFLICT (url) DO UPDATE SET census = $2 WHERE old.census <> $2";
-    let encoded = census.encode();
-    let parameters =
-        [(&url as _, Type::TEXT), (&encoded as _, Type::BYTEA), (&ADOPTED as _, Type::TEXT)];
+    let encoded = group_sizes.encode();
+    let parameters = [
+        (&url as _, Type::TEXT),
+        (&encoded as _, Type::BYTEA),
+        (&ACTIVE_GROUP_SIZES as _, Type::TEXT),
+    ];
     node.control.query(sql, &parameters).await.map(drop)
 }
 
@@ -129,15 +140,15 @@ async fn write_census(node: &Node, url: &str, census: &Census) -> Result<(), Ser
 mod tests {
     use super::*;
 
-    fn create_census(group_size: usize) -> Census {
-        Census::new(Some(1), (0..10).map(|key| (key, group_size)))
+    fn create_group_sizes(group_size: usize) -> GroupSizes {
+        GroupSizes::new(Some(1), (0..10).map(|key| (key, group_size)))
     }
 
     #[test]
-    fn census_is_replaced_only_after_the_fleet_has_grown_and_settled() {
-        let adopted = create_census(100);
+    fn group_sizes_are_replaced_only_after_the_fleet_has_grown_and_settled() {
+        let active = create_group_sizes(100);
         let is_replaced = |previous, current| {
-            create_census(current).should_replace(&adopted, &create_census(previous))
+            create_group_sizes(current).should_replace(&active, &create_group_sizes(previous))
         };
         assert!(!is_replaced(0, 0) && !is_replaced(60, 60) && !is_replaced(105, 105));
         assert!(!is_replaced(150, 200));

@@ -14,7 +14,7 @@ use crate::ticket::{EarlyKey, Identity, Offer, TICKET_LIFETIME_MS, Ticket, hash_
 const TIME_TOLERANCE_MS: u64 = 5000;
 const REMEMBERED_FLIGHT_COUNT_MAX: usize = 200_000;
 
-pub struct EarlyDataGate {
+pub struct EarlyDataFilter {
     key: [u8; 32],
     key_id: [u8; 8],
     register: Arc<ReplayRegister>,
@@ -65,7 +65,7 @@ impl ReplayRegister {
     }
 }
 
-impl EarlyDataGate {
+impl EarlyDataFilter {
     /// Nodes with the same `private_key` accept each other's tickets.
     pub fn new(private_key: &[u8], register: Arc<ReplayRegister>) -> Self {
         let key = blake3::derive_key("muster early data tickets, version 1", private_key);
@@ -110,8 +110,8 @@ mod tests {
     const HOUR_MS: u64 = 3_600_000;
     const URLS: [&str; 2] = ["wss://a", "wss://b"];
 
-    fn start_node(url: &str, now_ms: u64) -> EarlyDataGate {
-        EarlyDataGate::new(b"key", ReplayRegister::start_at(url, now_ms).into())
+    fn start_node(url: &str, now_ms: u64) -> EarlyDataFilter {
+        EarlyDataFilter::new(b"key", ReplayRegister::start_at(url, now_ms).into())
     }
 
     #[test]
@@ -124,7 +124,7 @@ mod tests {
         let key = node.accept_flight(&client_hello, 72 * HOUR_MS).unwrap();
         assert_eq!(key.0, EarlyKey::derive(&ticket.secret, &client_hello).0);
 
-        let unrelated = EarlyDataGate::new(b"other", ReplayRegister::start_at(URLS[1], 0).into());
+        let unrelated = EarlyDataFilter::new(b"other", ReplayRegister::start_at(URLS[1], 0).into());
         assert!(unrelated.accept_flight(&client_hello, 72 * HOUR_MS).is_none());
         let expired = ticket.create_offer(URLS[1], 1100 * HOUR_MS);
         assert!(node.accept_flight(&expired, 200 * HOUR_MS).is_none());
