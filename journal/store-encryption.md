@@ -56,3 +56,19 @@ These are three downloads of a million rows each, with and without a key in turn
 - The deterministic simulation, the full-disk reproducers and the fleet run without a key.
 - A conversion reports no progress, and does not release the reserve on a full native disk.
 - Keys are not erased from memory.
+
+## Each SDK with and without a key
+
+These are medians without and with `MUSTER_BENCHMARK_ENCRYPTED=1`, in milliseconds. The first four rows are three rounds of [the web SDK's
+benchmark](../docs/web-sdk.md#performance), and the others one run of `cargo xtask benchmark-mobile --dev`. Native code had the dev profile.
+**The machine had two to four times as many running threads as cores,** and fewer with the key, so the figures only rank the SDKs.
+
+| Without a key, with one | Write to screen | First opening, to the confirmed list | Download of a million rows |
+|---|---|---|---|
+| `muster device` | 6.0, 4.9 | 186, 193 | 1,340, 1,340 |
+| React Native's package, on V8 | 6.7, 5.1 | 120, 189 | 1,720, 1,590 |
+| Node.js | 15, 12 | 820, 670 | 1,810, 2,540 |
+| Chromium | 26, 25 | 2,010, 1,560 | 3,600, 4,410 |
+| Rust | 3.7, 3.6 | | 1,430, 1,420 |
+| Swift | 5.0, 4.3 | | 1,170, 1,650 |
+| Kotlin | 11.5, 6.3 | | 2,420, 1,220 |

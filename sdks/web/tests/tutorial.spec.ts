@@ -30,13 +30,14 @@ class Terminal {
 
   async runScript(script: string): Promise<void> {
     const options = { cwd: this.directory, env: this.env };
-    const { stdout } = await promisify(execFile)(
+    const { stdout, stderr } = await promisify(execFile)(
       'sh',
       ['-ec', `${script}\necho; pwd`],
       options,
     ).catch((error: Error & { stdout: string }) =>
       Promise.reject(new Error(error.message + error.stdout)),
     );
+    expect(stdout + stderr).not.toMatch(/\.sql:\d+: warning:/);
     this.directory = stdout.trim().split('\n').at(-1)!;
   }
 
@@ -129,7 +130,7 @@ test('the tutorial leads to a synced offline list', async ({ terminal, tablet })
 
   await terminal.startServer(nodeScript);
   await expect(tasks).toHaveText(['Added offline', 'Order filters']);
-  await expect(page.getByText('Rejected:')).toContainText('tasks_title_check');
+  await expect(page.getByText('Not saved:')).toContainText('A title can have at most 40');
   await page.getByRole('button', { name: 'Dismiss' }).click();
 
   await terminal.stopServer(nodeScript);
@@ -139,7 +140,9 @@ test('the tutorial leads to a synced offline list', async ({ terminal, tablet })
   await expect(tasks.last()).toHaveText('Order filters (pending)');
   await terminal.runScript(conflictScript);
   await terminal.startServer(nodeScript);
-  await expect(page.getByText('Rejected:')).toContainText('You wrote: Two boxes');
+  await expect(page.getByText('Not saved:')).toContainText(
+    'Someone else has changed this task. You wrote: Two boxes',
+  );
   await expect(page.locator('textarea')).toHaveValue('Ordered');
 
   await page.getByRole('button', { name: 'Sign out' }).click();
