@@ -19,7 +19,8 @@ CREATE TABLE totals (id int PRIMARY KEY, change_count int NOT NULL DEFAULT 0);
 CREATE TABLE visits (id bigint PRIMARY KEY, region_id int NOT NULL, minutes int NOT NULL, call_count int);
 CREATE TABLE photos (id bigint PRIMARY KEY, region_id int NOT NULL, hash text NOT NULL);
 CREATE TABLE entries (id bigint PRIMARY KEY, region_id int NOT NULL, amount int NOT NULL);
-CREATE TABLE readings (id bigint PRIMARY KEY, region_id int NOT NULL, sensor int NOT NULL, value int NOT NULL, padding text);
+CREATE TABLE readings (id bigint PRIMARY KEY, region_id int NOT NULL, sensor int NOT NULL, value int NOT NULL, padding text,
+    label text GENERATED ALWAYS AS (md5(id::text)) STORED);
 CREATE INDEX ON entries (region_id); CREATE INDEX ON readings (region_id, value, id); CREATE INDEX ON readings (region_id, sensor);
 CREATE TABLE outages (id int PRIMARY KEY);
 CREATE TABLE calls (is_declared boolean, transaction_id xid8 DEFAULT pg_current_xact_id());
@@ -76,8 +77,18 @@ REEXECUTED_QUERIES = {
     "last_tasks": f"""SELECT j.id, t.minutes FROM jobs j, LATERAL (SELECT minutes FROM tasks WHERE job_id = j.id ORDER BY id DESC LIMIT 1) t
         WHERE {OWN_JOBS} ORDER BY j.priority, j.id LIMIT 9""",
 }
+# Devices preload `owned_jobs`, and show the queries that are derived from it.
+PARENT_QUERIES = {"owned_jobs": f"SELECT id, status, priority FROM jobs WHERE {OWN_JOBS}"}
+DERIVED_QUERIES = {"closed_jobs": "SELECT id, priority FROM owned_jobs WHERE status = 'closed' ORDER BY id"}
+# A list whose transfer has several pieces, and a large set. Only devices that never write open them.
+LARGE_QUERIES = {
+    "reading_list": f"SELECT id, label FROM readings WHERE {OWN_REGION} ORDER BY id LIMIT 400",
+    "reading_set": f"SELECT id, value FROM readings WHERE {OWN_REGION} AND sensor < 45 ORDER BY id",
+}
 QUERIES = {
+    **LARGE_QUERIES,
     **REEXECUTED_QUERIES,
+    **DERIVED_QUERIES,
     "jobs": f"SELECT id, status, priority, quantity, slot FROM jobs WHERE {OWN_JOBS} ORDER BY id",
     "top_jobs": f"SELECT id, priority FROM jobs WHERE {OWN_JOBS} AND status = 'open' ORDER BY priority DESC, id LIMIT 5",
     "job_counts": f"SELECT status, count(*) AS total FROM jobs WHERE {OWN_JOBS} GROUP BY status ORDER BY status",
@@ -178,6 +189,11 @@ def format_write(write: dict) -> str:
     """Returns the first argument of the SQL function run_write."""
     statements = [bind_parameters(sql, write["owner_id"], call["args"]) for call in write["calls"] for sql in list_call_statements(call)]
     return f"ARRAY[{', '.join(map(format_literal, statements))}]"
+
+
+def format_reference_query(name: str, owner_id: int) -> str:
+    parents = f"WITH owned_jobs AS ({PARENT_QUERIES['owned_jobs']}) " if name in DERIVED_QUERIES else ""
+    return format_json_query(bind_parameters(parents + QUERIES[name], owner_id, {}))
 
 
 def format_json_query(sql: str) -> str:

@@ -8,14 +8,24 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 
 import harness
-from application import ACCESS, LAYOUT, MUTATIONS, QUERIES, SCHEMA, SEED_SQL
 
 MAX_CONNECTIONS = 60
 DURATIONS_S = (0.3, 1, 2, 4, 7)
+NODE_FAULTS = ("kill", "kill", "kill_all", "empty_disk", "drain", "pause", "overload", "device_cut", "device_silence", "device_short_connections",
+               "database_cut", "database_silence")
+DATABASE_FAULTS = ("crash", "pause", "standby_pause", "terminate", "cancel", "lock", "outage", "exhaustion", "failover", "failover_unreplicated")
+OVERLOAD_LIMITS = {"connection_count_max": 2, "view_memory_mb": 1, "push_memory_mb": 16, "subject_mutations_per_s": 1, "reexecution_ms_per_s": 1}
+
+
+def iter_shuffled(kinds: Sequence[str], seed: object) -> Iterator[str]:
+    """Yields every kind once before it repeats any, so that a short run has most of them."""
+    generator = random.Random(seed)
+    while True:
+        yield from generator.sample(kinds, len(kinds))
 
 
 def format_url(ports: list[int]) -> str:
@@ -32,12 +42,10 @@ def signal_postgres(server: harness.Postgres, signal_number: int) -> None:
 
 
 class Shard(harness.Cluster):
-    access = ACCESS
-
-    def start_servers(self, region_ids: list[int]) -> None:
-        self.start_database(SCHEMA + "".join(SEED_SQL.format(region_id=own) for own in region_ids) + "ANALYZE", max_connections=MAX_CONNECTIONS)
-        (self.write_application({}, {}) / "shards.toml").write_text(LAYOUT)
-        self.deploy_application(QUERIES, MUTATIONS)
+    def start_servers(self, schema: str, queries: dict[str, str], mutations: dict[str, str], locked_tables: list[str]) -> None:
+        self.locked_tables = locked_tables
+        self.start_database(schema, max_connections=MAX_CONNECTIONS)
+        self.deploy_application(queries, mutations)
         self.standby = harness.Postgres(self.stack, self.directory / "postgres2")
         self.ports = [self.database.port, self.standby.port]
         self.url = format_url(self.ports)
@@ -59,20 +67,44 @@ class Shard(harness.Cluster):
         proxies = [harness.Proxy(self.stack, port) for port in self.ports]
         node = harness.Node(self, format_url([proxy.port for proxy in proxies]), limits)
         path = node.directory / "muster.toml"
-        path.write_text(path.read_text().replace("single_server", "synchronous_standby")
-                        + f'[routing]\nshard_claim = "region_id"\nshard_database_urls = {json.dumps(shard_urls)}\n')
+        routing = f'[routing]\nshard_claim = "region_id"\nshard_database_urls = {json.dumps(shard_urls)}\n' if shard_urls else ""
+        path.write_text(path.read_text().replace("single_server", "synchronous_standby") + routing)
         node.database_proxies = proxies
         node.start()
         self.nodes.append(node)
 
-    def inject_node_fault(self, generator: random.Random, log_fault: Callable[[str], None]) -> None:
+    def restart_nodes(self, nodes: list[harness.Node], kind: str, downtime_s: float, log_fault: Callable[[str], None]) -> None:
+        for item in nodes:
+            if item.process.poll() is not None:
+                log_fault(f"unexpected_exit {item.directory.name} {item.process.returncode}")
+            item.stop(signal.SIGTERM if kind == "drain" else signal.SIGKILL)
+            if kind == "empty_disk":
+                shutil.rmtree(item.directory / "cache", ignore_errors=True)
+        time.sleep(downtime_s)
+        limits = {f"MUSTER_LIMITS__{name.upper()}": str(value) for name, value in OVERLOAD_LIMITS.items() if kind == "overload"}
+        for item in nodes:
+            with open(item.log_path, "a") as log_file:
+                item.process = harness.start_process(self.stack, "muster", "serve", "--config", item.directory / "muster.toml",
+                                                    stdout=log_file, stderr=log_file, env=os.environ | limits)
+
+    def inject_node_fault(self, kind: str, generator: random.Random, log_fault: Callable[[str], None]) -> None:
         node, duration_s = generator.choice(self.nodes), generator.choice(DURATIONS_S)
-        kind = generator.choice(["kill", "kill", "kill_all", "empty_disk", "drain", "pause", "device_cut", "device_silence", "database_cut", "database_silence"])
         log_fault(f"node_{kind} {node.directory.name} {duration_s}")
         if kind == "pause":
             node.process.send_signal(signal.SIGSTOP)
             time.sleep(duration_s)
             node.process.send_signal(signal.SIGCONT)
+        elif kind == "overload":
+            self.restart_nodes(self.nodes, kind, 0, log_fault)
+            time.sleep(3 + duration_s)
+            self.restart_nodes(self.nodes, "drain", 0, log_fault)
+            log_fault("overload_ended")
+        elif kind == "device_short_connections":
+            for item in self.nodes:
+                item.proxy.downstream_byte_limit = generator.choice([3000, 9000, 25000])
+            time.sleep(duration_s)
+            for item in self.nodes:
+                item.proxy.downstream_byte_limit = None
         elif kind.startswith(("device", "database")):
             proxies = [node.proxy] if kind.startswith("device") else node.database_proxies
             for proxy in proxies:
@@ -83,22 +115,10 @@ class Shard(harness.Cluster):
                     proxy.cut_connections()
                 proxy.is_downstream_paused = False
         else:
-            nodes = self.nodes if kind == "kill_all" else [node]
-            for own in nodes:
-                if own.process.poll() is not None:
-                    log_fault(f"unexpected_exit {own.directory.name} {own.process.returncode}")
-                own.stop(signal.SIGTERM if kind == "drain" else signal.SIGKILL)
-            if kind == "empty_disk":
-                shutil.rmtree(node.directory / "cache", ignore_errors=True)
-            time.sleep(min(duration_s, 2))
-            for own in nodes:
-                with open(own.log_path, "a") as log_file:
-                    own.process = harness.start_process(self.stack, "muster", "serve", "--config", own.directory / "muster.toml",
-                                                        stdout=log_file, stderr=log_file)
+            self.restart_nodes(self.nodes if kind == "kill_all" else [node], kind, min(duration_s, 2), log_fault)
 
-    def inject_database_fault(self, generator: random.Random, log_fault: Callable[[str], None]) -> None:
+    def inject_database_fault(self, kind: str, generator: random.Random, log_fault: Callable[[str], None]) -> None:
         duration_s = generator.choice(DURATIONS_S)
-        kind = generator.choice(["crash", "pause", "standby_pause", "terminate", "cancel", "lock", "outage", "exhaustion", "failover", "failover_unreplicated"])
         log_fault(f"database_{kind} {self.directory.name} {duration_s}")
         if kind == "crash":
             self.database.stop("immediate")
@@ -111,7 +131,7 @@ class Shard(harness.Cluster):
         elif kind in ("terminate", "cancel"):
             self.run_sql(f"SELECT pg_{kind}_backend(pid) FROM pg_stat_activity WHERE datname = 'postgres' AND pid <> pg_backend_pid() AND random() < 0.6")
         elif kind == "lock":
-            self.run_sql(f"BEGIN; LOCK {generator.choice(['jobs', 'totals', 'memos', 'photos'])}; SELECT pg_sleep({duration_s}); COMMIT")
+            self.run_sql(f"BEGIN; LOCK {generator.choice(self.locked_tables)}; SELECT pg_sleep({duration_s}); COMMIT")
         elif kind == "outage":
             self.run_sql(f"INSERT INTO outages VALUES (1); SELECT pg_sleep({duration_s}); DELETE FROM outages")
         elif kind == "exhaustion":

@@ -4,20 +4,20 @@ from collections.abc import Callable
 
 
 def find_record(records: list[dict], kind: str, **fields: object) -> dict:
-    return next(own for own in records if own["kind"] == kind and fields.items() <= own.items())
+    return next(item for item in records if item["kind"] == kind and fields.items() <= item.items())
 
 
 def get_table(records: list[dict], table: str) -> list[dict]:
     return find_record(records, "tables", region_id=1)["tables"][table]
 
 
-def list_results(records: list[dict], query: str) -> list[dict]:
-    return [own["message"] for own in records if own["kind"] == "event" and own["owner_id"] == 10
-            and own["message"].get("query") == query and own["message"]["status"] == "current"]
+def list_results(records: list[dict], query: str, statuses: tuple = ("current",)) -> list[dict]:
+    return [item["message"] for item in records if item["kind"] == "event" and item["owner_id"] == 10
+            and item["message"].get("query") == query and item["message"]["status"] in statuses]
 
 
 def list_applied_rows(records: list[dict], kind: str) -> list[dict]:
-    operations = {own["operation"] for own in records if own["kind"] == kind and own["owner_id"] == 10 and len(own["calls"]) == 1}
+    operations = {item["operation"] for item in records if item["kind"] == kind and item["owner_id"] == 10 and len(item["calls"]) == 1}
     return [row for row in get_table(records, "journal") if row["operation"] in operations]
 
 
@@ -27,20 +27,20 @@ def swap_writes(records: list[dict]) -> None:
 
 
 def lose_sql_commit(records: list[dict]) -> None:
-    operations = {own["operation"] for own in records if own["kind"] == "office_commit"}
+    operations = {item["operation"] for item in records if item["kind"] == "office_commit"}
     get_table(records, "journal").remove(next(row for row in list_applied_rows(records, "office_write") if row["operation"] in operations))
 
 
 def overwrite_unseen_text(records: list[dict]) -> None:
-    for own in records:
-        if own.get("seen_body"):
-            own["seen_body"] = "an earlier text"
+    for item in records:
+        if item.get("seen_body"):
+            item["seen_body"] = "an earlier text"
 
 
 def hide_pending_writes(records: list[dict]) -> None:
-    for result in list_results(records, "jobs"):
+    for result in list_results(records, "jobs", ("current", "stale")):
         for mark in result["pending_rows"]:
-            result["rows"][mark["index"]]["priority"] = -1
+            result["rows"][mark["index"]].update(priority=-1, status="", slot=-1)
 
 
 def repeat_old_result(records: list[dict]) -> None:
@@ -49,19 +49,19 @@ def repeat_old_result(records: list[dict]) -> None:
 
 
 def delay_results(records: list[dict]) -> None:
-    for own in records:
-        if own["kind"] == "event" and own["message"].get("query") == "totals":
-            own["time"] += 10
+    for item in records:
+        if item["kind"] == "event" and item["message"].get("query") == "totals":
+            item["time"] += 10
 
 
 def find_applied_calls(records: list[dict], kind: str) -> list[dict]:
     """Returns the journal's rows of the first applied write that has several calls."""
-    groups = ([row for row in get_table(records, "journal") if row["operation"] == own["operation"]] for own in records if own["kind"] == kind)
-    return next(own for own in groups if len(own) > 1)
+    groups = ([row for row in get_table(records, "journal") if row["operation"] == item["operation"]] for item in records if item["kind"] == kind)
+    return next(item for item in groups if len(item) > 1)
 
 
 def find_verdict(records: list[dict], verdict: str) -> dict:
-    return next(own["message"] for own in records if own["kind"] == "event" and own["owner_id"] == 10 and own["message"].get("verdict") == verdict)
+    return next(item["message"] for item in records if item["kind"] == "event" and item["owner_id"] == 10 and item["message"].get("verdict") == verdict)
 
 
 def undo_applied_write(records: list[dict]) -> None:
@@ -74,7 +74,7 @@ def hide_entries(records: list[dict]) -> None:
 
 
 def leak_file(records: list[dict]) -> None:
-    other = next(own for own in records if own["kind"] == "file" and own["region_id"] != 1)
+    other = next(item for item in records if item["kind"] == "file" and item["region_id"] != 1)
     find_record(records, "download").update(hash=other["hash"], digest=other["digest"])
 
 
@@ -83,7 +83,7 @@ PLANTED_FAULTS: dict[str, tuple[Callable[[list[dict]], object], bool]] = {
     "applied_once": (lambda records: get_table(records, "journal").append(list_applied_rows(records, "write")[0]), False),
     "all_calls_are_applied_together": (lambda records: get_table(records, "journal").remove(find_applied_calls(records, "write")[-1]), False),
     "all_calls_show_together": (lambda records: list_results(records, "entries")[-1]["rows"].pop(), False),
-    "lists_change_together": (lambda records: [own["rows"].clear() for own in list_results(records, "debits")], False),
+    "lists_change_together": (lambda records: [item["rows"].clear() for item in list_results(records, "debits")], False),
     "awaited_verdict_is_final": (lambda records: find_verdict(records, "rejected").update(verdict="applied"), False),
     "result_reflects_verdict": (hide_entries, False),
     "undone_write_is_not_run": (undo_applied_write, False),
@@ -96,6 +96,8 @@ PLANTED_FAULTS: dict[str, tuple[Callable[[list[dict]], object], bool]] = {
     "result_is_a_state": (lambda records: list_results(records, "top_jobs")[0].update(rows=[]), False),
     "result_never_moves_back": (repeat_old_result, False),
     "result_is_as_new_as_its_status": (delay_results, False),
+    "window_is_a_prefix": (lambda records: [item["rows"].reverse() for item in list_results(records, "top_jobs", ("current", "stale"))], False),
+    "result_stays": (lambda records: list_results(records, "jobs")[-1].update(status="loading"), False),
     "pending_write_shows": (hide_pending_writes, False),
     "settled": (lambda records: list_results(records, "jobs")[-1]["rows"].pop(), False),
     "file_is_kept": (lambda records: find_record(records, "download", is_required=True).update(digest=None), False),

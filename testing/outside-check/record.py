@@ -4,81 +4,69 @@ import argparse
 import hashlib
 import itertools
 import json
-import os
 import random
-import shutil
-import signal
 import subprocess
-import sys
-import threading
-import time
-import traceback
-from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TextIO
 
 import harness
 from application import (
+    ACCESS,
     BULK_STATEMENTS,
+    DERIVED_QUERIES,
+    LARGE_QUERIES,
+    LAYOUT,
+    MUTATIONS,
     OFFICE_STATEMENTS,
+    PARENT_QUERIES,
     QUERIES,
     REEXECUTED_QUERIES,
     REGION_IDS,
+    SCHEMA,
+    SEED_SQL,
     TABLES,
     TEXT_TABLES,
     format_json_query,
     format_table_query,
     format_write,
 )
-from faults import Shard, get_shards_command, move_key
+from faults import DATABASE_FAULTS, NODE_FAULTS, Shard, get_shards_command, iter_shuffled, move_key
+from recording import EventRecordingDevice, Recorder, operations, run_recorder, stop_event
 
 OWNER_IDS = [region_id * 10 + index for region_id in REGION_IDS for index in (0, 1)]
-LAST_RELEASE_OWNER_ID = 11
+LAST_RELEASE_OWNER_IDS, ENCRYPTED_OWNER_IDS = (11, 31), (20, 30)
 JOB_WEIGHTS = {"create_job": 3, "set_status": 6, "set_priority": 5, "set_slot": 2, "add_quantity": 4, "divide_quantity": 1, "delete_job": 1,
                "create_task": 2, "create_visit": 2}
 # A device of the last release makes none of these writes.
 NEW_WRITE_WEIGHTS = {"add_quantities": 2, "create_job_with_task": 1, "create_entries": 1, "transaction": 7}
-stop_event, record_lock, operations = threading.Event(), threading.Lock(), itertools.count(10**6)
 
 
 def create_entry_calls(generator: random.Random) -> list[dict]:
     amount = generator.randint(1, 99)
-    return [{"mutation": "create_entry", "args": {"id": next(operations), "amount": own}} for own in (amount, -amount)]
+    return [{"mutation": "create_entry", "args": {"id": next(operations), "amount": item}} for item in (amount, -amount)]
 
 
 def add_operation(calls: list[dict], operation: int) -> list[dict]:
     return [{**call, "args": {**call["args"], "operation": operation}} for call in calls]
 
 
-class Run:
+class Run(Recorder):
     def __init__(self, stack: ExitStack, options: argparse.Namespace, record_file: TextIO) -> None:
-        self.options, self.record_file, self.files = options, record_file, {}
-        harness.create_templates(options.output_directory / "templates")
+        super().__init__(options, record_file)
+        self.files, self.reader_indexes = {}, itertools.count()
         self.shards = [Shard(stack, options.output_directory / f"shard{index}") for index in range(2)]
         self.shard_indexes = {1: 0, 2: 0, 3: 1}
         self.writer_shards = {region_id: self.shards[index] for region_id, index in self.shard_indexes.items()}
         for index, shard in enumerate(self.shards):
-            shard.start_servers([region_id for region_id, own in self.shard_indexes.items() if own == index])
+            shard.access = ACCESS
+            (shard.write_application({}, {}) / "shards.toml").write_text(LAYOUT)
+            seed_sql = "".join(SEED_SQL.format(region_id=region_id) for region_id, item in self.shard_indexes.items() if item == index)
+            shard.start_servers(f"{SCHEMA}{seed_sql}ANALYZE", PARENT_QUERIES | QUERIES, MUTATIONS, ["jobs", "totals", "memos", "photos"])
         for region_id, index in self.shard_indexes.items():
             harness.run_command(*get_shards_command(self.shards, "assign", region_id, index))
         for shard in self.shards * 2:
-            shard.add_node([own.url for own in self.shards], options.limits)
-
-    def write_record(self, kind: str, **fields: object) -> None:
-        with record_lock:
-            print(json.dumps({"time": time.time(), "kind": kind, **fields}, default=str), file=self.record_file, flush=True)
-
-    def log_fault(self, text: str) -> None:
-        self.write_record("fault", text=text)
-
-    def repeat_step(self, run_step: Callable[[random.Random], None], interval_s: float, name: str) -> None:
-        generator = random.Random(f"{self.options.seed} {name}")
-        while interval_s and not stop_event.wait(generator.uniform(0.2, 1.8) * interval_s):
-            try:
-                run_step(generator)
-            except Exception:  # noqa: BLE001
-                self.log_fault(f"recorder_error {name} {traceback.format_exc()[-600:]}")
+            shard.add_node([item.url for item in self.shards], options.limits)
 
     def write_in_sql(self, generator: random.Random, is_bulk: bool = False) -> None:
         """Writes to the shard that last had the key, and looks for the present one only after an error."""
@@ -110,28 +98,32 @@ class Run:
         self.shard_indexes[region_id] ^= 1
         move_key(self.shards, region_id, self.shard_indexes[region_id], generator, self.log_fault, stop_event)
 
+    def run_reader(self, generator: random.Random, is_last_release: bool) -> None:
+        """Opens a new store, whose download a fault may interrupt, and keeps it until each of its queries is current."""
+        reader = ReadingDevice(self, generator.choice(OWNER_IDS), is_last_release, generator)
+        stop_event.wait(generator.choice([2, 5]))
+        harness.poll_until(lambda: reader.is_current() or stop_event.is_set(), self.options.duration_s)
+        if stop_event.is_set():
+            self.readers.append(reader)
+        else:
+            reader.stop()
+
     def run_load(self) -> None:
-        options = self.options
-        devices = [RecordedDevice(self, owner_id) for owner_id in OWNER_IDS]
-        steps = [(device.run_step, options.write_interval_s) for device in devices] + [(self.write_in_sql, 0.4)] * 3 + [
-            (lambda generator: generator.choice(self.shards).inject_node_fault(generator, self.log_fault), options.node_fault_interval_s),
-            (lambda generator: generator.choice(self.shards).inject_database_fault(generator, self.log_fault), options.database_fault_interval_s),
+        options, self.readers = self.options, []
+        devices = [WritingDevice(self, owner_id) for owner_id in OWNER_IDS]
+        node_faults, database_faults = iter_shuffled(NODE_FAULTS, options.seed), iter_shuffled(DATABASE_FAULTS, options.seed)
+        self.run_steps([(device.run_step, options.write_interval_s) for device in devices] + [(self.write_in_sql, 0.4)] * 3 + [
+            (lambda generator: generator.choice(self.shards).inject_node_fault(next(node_faults), generator, self.log_fault), options.node_fault_interval_s),
+            (lambda generator: generator.choice(self.shards).inject_database_fault(next(database_faults), generator, self.log_fault),
+             options.database_fault_interval_s),
             (lambda generator: self.write_in_sql(generator, is_bulk=True), options.bulk_interval_s),
-            (self.move_random_key, options.move_interval_s)]
-        threads = [threading.Thread(target=self.repeat_step, args=(*step, str(index)), daemon=True) for index, step in enumerate(steps)]
-        for thread in threads:
-            thread.start()
-        time.sleep(options.duration_s)
-        stop_event.set()
-        for thread in threads:
-            thread.join()
-        for shard in self.shards:
-            shard.run_sql("DELETE FROM outages")
-            for node in shard.nodes:
-                harness.wait_until(node.is_ready, f"{node.directory.name} is ready")
-        quiet_time = time.time()
-        is_settled = harness.poll_until(lambda: all(device.is_settled(quiet_time) for device in devices), harness.SETTLE_TIMEOUT_S)
-        print(f"is_settled={is_settled} after {time.time() - quiet_time:.1f} s", flush=True)
+            (self.move_random_key, options.move_interval_s),
+            (lambda generator: self.run_reader(generator, True), options.reader_interval_s),
+            (lambda generator: self.run_reader(generator, False), options.reader_interval_s)])
+        self.wait_until_settled(self.shards, devices + self.readers)
+        for reader in self.readers:
+            self.write_record("final_reader", **reader.fields)
+            reader.stop()
         for device in devices:
             self.write_record("final", owner_id=device.owner_id, status=device.get_status(), rejections=device.get_rejections())
         harness.poll_until(lambda: not any(device.get_status().get("pending_upload_count") for device in devices), 60)
@@ -148,43 +140,49 @@ class Run:
 
     def download_files(self, region_id: int, hashes: list[str]) -> None:
         """Reads the files with a new device of the region."""
-        device = RecordedDevice(self, region_id * 10 + 2, ["photos"])
-        for own in hashes:
-            device.send_request("download_attachment", hash=own)
-        harness.poll_until(lambda: all(device.get_attachment_state(own) not in ("absent", "downloading") for own in hashes), 60)
-        for own in hashes:
-            device.read_file(own, is_required=True)
+        device = WritingDevice(self, region_id * 10 + 2, ["photos"])
+        for item in hashes:
+            device.send_request("download_attachment", hash=item)
+        harness.poll_until(lambda: all(device.get_attachment_state(item) not in ("absent", "downloading") for item in hashes), 60)
+        for item in hashes:
+            device.read_file(item, is_required=True)
         device.stop()
 
 
-class EventRecorder:
-    def __init__(self, run: Run, owner_id: int) -> None:
-        self.run, self.owner_id = run, owner_id
-
-    def append(self, event: dict) -> None:
-        self.run.write_record("event", owner_id=self.owner_id, message=event)
-
-
-class RecordedDevice(harness.Device):
-    def __init__(self, run: Run, owner_id: int, queries: list[str] | None = None) -> None:
+class ShardedDevice(EventRecordingDevice):
+    def __init__(self, run: Run, owner_id: int, options: tuple = ()) -> None:
         shard = run.shards[0]
         token = shard.create_token(owner_id, extra_claims=("--claim", f"region_id={owner_id // 10}"))
-        super().__init__(shard, owner_id, token, ("--url", *(node.url for node in run.shards[1].nodes)))
-        self.run, self.events, self.is_last_release = run, EventRecorder(run, owner_id), owner_id == LAST_RELEASE_OWNER_ID
-        self.subscriptions = {name: {} for name in queries or QUERIES if not (self.is_last_release and name in REEXECUTED_QUERIES)}
+        super().__init__(shard, owner_id, token, ("--url", *(node.url for node in run.shards[1].nodes), *options))
+
+
+class ReadingDevice(ShardedDevice):
+    def __init__(self, run: Run, owner_id: int, is_last_release: bool, generator: random.Random) -> None:
+        super().__init__(run, owner_id)
+        self.record_events(run, is_last_release, "reader_event", reader_index=next(run.reader_indexes), release="0.3.0" if is_last_release else "new")
+        names = [name for name in QUERIES if not (is_last_release and name in REEXECUTED_QUERIES)]
+        names = list({*LARGE_QUERIES, *generator.sample(names, 4)})
+        self.subscriptions = {name: {} for name in generator.sample(sorted(names), len(names))}
+        self.start()
+
+    def is_current(self) -> bool:
+        return all(item["status"] == "current" for item in self.last_results.values())
+
+
+class WritingDevice(ShardedDevice):
+    def __init__(self, run: Run, owner_id: int, queries: list[str] | None = None) -> None:
+        super().__init__(run, owner_id, ("--encryption-key", f"{owner_id:064x}") if owner_id in ENCRYPTED_OWNER_IDS else ())
+        self.record_events(run, owner_id in LAST_RELEASE_OWNER_IDS)
+        self.subscriptions = {name: {} for name in queries or QUERIES
+                              if name not in LARGE_QUERIES and not (self.is_last_release and name in REEXECUTED_QUERIES)}
         self.start()
         for name in self.subscriptions:
             self.wait_for_status(name, "current")
 
-    def get_command(self) -> list:
-        command = super().get_command()
-        return [os.environ["MUSTER_LAST_RELEASE"], *command[1:]] if self.is_last_release else command
-
-    def is_settled(self, quiet_time: float) -> bool:
-        """A device of 0.3.0 has no `confirmed_at_ms`, but a current result is at most 5 s behind."""
-        status = self.get_status()
-        confirmed_time = time.time() - 5 if self.is_last_release else (status["confirmed_at_ms"] or 0) / 1000
-        return not status["pending_write_count"] and confirmed_time > quiet_time and all(own["status"] == "current" for own in self.last_results.values())
+    def start(self, *options: object) -> None:
+        super().start(*options)
+        if DERIVED_QUERIES.keys() & self.subscriptions and not self.is_last_release:
+            self.send_request("subscribe", query="owned_jobs", args={}, is_preload=True)
 
     def send_write(self, mutation: str, arguments: dict, seen_body: str | None = None, kill_delay_s: float | None = None) -> None:
         self.send_calls([{"mutation": mutation, "args": arguments}], seen_body, kill_delay_s)
@@ -194,19 +192,8 @@ class RecordedDevice(harness.Device):
         operation = next(operations)
         calls = add_operation(calls, operation)
         request = {"op": "run_transaction", "calls": calls} if len(calls) > 1 else {"op": "mutate", **calls[0]}
-        previous_id = None if kill_delay_s is None else self.get_status()["last_mutation_id"]
         self.run.write_record("write", owner_id=self.owner_id, operation=operation, calls=calls, seen_body=seen_body)
-        if kill_delay_s is None:
-            reply = self.try_request(**request)
-        else:
-            print(json.dumps({"id": 1, **request}), file=self.process.stdin, flush=True)
-            time.sleep(kill_delay_s)
-            self.run.log_fault(f"device_kill {self.owner_id}")
-            self.stop()
-            was_answered = "mutation_id" in self.replies.get()
-            self.start()
-            last_id = self.get_status()["last_mutation_id"]
-            reply = {"mutation_id": last_id} if was_answered or last_id > previous_id else {"error": {"code": "killed"}}
+        reply = self.send_write_request(request, kill_delay_s)
         self.run.write_record("reply", owner_id=self.owner_id, operation=operation, message=reply)
         if "mutation_id" in reply and not self.is_last_release:
             answer = self.send_request("get_verdict", mutation_id=reply["mutation_id"])
@@ -236,7 +223,7 @@ class RecordedDevice(harness.Device):
             "create_task": {"id": new_id, "job_id": job["id"], "minutes": generator.randrange(50)},
             "create_visit": {"id": new_id, "minutes": generator.randrange(10, 20)},
             "create_job_with_task": {"id": new_id, "priority": generator.randrange(100)},
-            "add_quantities": {"items": [{"id": own["id"], "amount": generator.randint(-3, 4)} for own in generator.sample(rows, min(len(rows), 3))]},
+            "add_quantities": {"items": [{"id": item["id"], "amount": generator.randint(-3, 4)} for item in generator.sample(rows, min(len(rows), 3))]},
         }[name]
         return [{"mutation": name, "args": arguments if "items" in arguments else {"id": job["id"], **arguments}}]
 
@@ -250,7 +237,7 @@ class RecordedDevice(harness.Device):
     def edit_text(self, generator: random.Random, table: str) -> None:
         """Makes successive edits of one row, each of which expects the revision that the previous one produces."""
         row = generator.choice(self.get_rows(table))
-        if any(own["mutation"] == f"edit_{table}" for own in self.send_request("get_pending_writes")["writes"]) or self.last_results[table]["pending_rows"]:
+        if any(item["mutation"] == f"edit_{table}" for item in self.send_request("get_pending_writes")["writes"]) or self.last_results[table]["pending_rows"]:
             return
         seen_body = row["body"]
         for index in range(generator.randint(1, 4)):
@@ -273,10 +260,10 @@ class RecordedDevice(harness.Device):
     def add_photo(self, generator: random.Random) -> None:
         content, path = generator.randbytes(generator.choice([20, 262144, 700000])), Path(f"{self.store_path}.file")
         path.write_bytes(content)
-        own = self.send_request("add_attachment", path=str(path))["attachment"]["hash"]
-        self.run.files[own] = self.owner_id // 10
-        self.run.write_record("file", hash=own, region_id=self.owner_id // 10, digest=hashlib.sha256(content).hexdigest())
-        self.send_write("create_photo", {"id": next(operations), "hash": own}, kill_delay_s=generator.choice([None, None, None, 0.1]))
+        item = self.send_request("add_attachment", path=str(path))["attachment"]["hash"]
+        self.run.files[item] = self.owner_id // 10
+        self.run.write_record("file", hash=item, region_id=self.owner_id // 10, digest=hashlib.sha256(content).hexdigest())
+        self.send_write("create_photo", {"id": next(operations), "hash": item}, kill_delay_s=generator.choice([None, None, None, 0.1]))
 
     def get_attachment_state(self, attachment_hash: str) -> str:
         return self.send_request("get_attachment_status", hash=attachment_hash)["attachment"]["state"]
@@ -290,17 +277,15 @@ class RecordedDevice(harness.Device):
 
     def request_file(self, generator: random.Random) -> None:
         """Asks for a file of any region, and tries to name it in a write."""
-        own = generator.choice(list(self.run.files))
-        self.send_request("download_attachment", hash=own)
-        harness.poll_until(lambda: self.get_attachment_state(own) not in ("absent", "downloading"), 1)
-        self.read_file(own)
+        item = generator.choice(list(self.run.files))
+        self.send_request("download_attachment", hash=item)
+        harness.poll_until(lambda: self.get_attachment_state(item) not in ("absent", "downloading"), 1)
+        self.read_file(item)
         if generator.random() < 0.4:
-            self.send_write("create_photo", {"id": next(operations), "hash": own})
+            self.send_write("create_photo", {"id": next(operations), "hash": item})
 
     def run_step(self, generator: random.Random) -> None:
-        if self.process.poll() is not None:
-            self.run.log_fault(f"unexpected_exit {self.owner_id} {self.process.returncode}")
-            self.restart()
+        self.restart_if_exited()
         sample = generator.random()
         if sample < 0.09:
             self.write_backlog(generator)
@@ -310,30 +295,11 @@ class RecordedDevice(harness.Device):
             self.add_photo(generator)
         elif sample < 0.24 and self.run.files and not self.is_last_release:
             self.request_file(generator)
-        elif sample < 0.7:
+        elif 0.24 < sample < 0.3:
+            self.reopen_query(generator)
+        elif sample < 0.75:
             self.write_job(generator)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="An interval of 0 turns that activity off.")
-    parser.add_argument("output_directory", type=lambda text: Path(text).resolve())
-    parser.add_argument("--limits", type=json.loads, default={"view_memory_mb": 256}, help="the nodes' [limits], as a JSON object")
-    for name, default in {"seed": 1, "duration-s": 90.0, "write-interval-s": 0.6, "node-fault-interval-s": 4.0,
-                          "database-fault-interval-s": 7.0, "move-interval-s": 8.0, "bulk-interval-s": 6.0}.items():
-        parser.add_argument(f"--{name}", type=type(default), default=default)
-    options = parser.parse_args()
-    directory = options.output_directory
-    directory.mkdir(parents=True)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with open(directory / "record.jsonl", "w") as record_file, ExitStack() as stack:
-            Run(stack, options, record_file).run_load()
-    finally:
-        for path in [directory / "templates", *directory.glob("shard*/postgres*")]:
-            with suppress(FileNotFoundError):
-                shutil.copy(path / "server.log", path.parent / f"log-of-{path.name}")
-            shutil.rmtree(path)
-
-
 if __name__ == "__main__":
-    main()
+    run_recorder(Run, __doc__, {"write-interval-s": 0.6, "move-interval-s": 8.0, "bulk-interval-s": 6.0, "reader-interval-s": 2.0})
