@@ -21,7 +21,7 @@ def check(cluster, has_trigger):
     run_command("muster", "revoke", "--subject", "user1", "--database-url", url)
     revocations_path = cluster.directory / "revocations.json"
     revocations_path.write_text(run_command("muster", "revocations", "--database-url", url))
-    time.sleep(3)
+    cluster.wait_for_nodes()
     node.stop(signal.SIGTERM)
     cluster.database.stop()
     cluster.database = backup

@@ -24,7 +24,7 @@ def check(cluster, has_trigger):
     revocations_path = cluster.directory / "revocations.json"
     revocations_path.write_text(run_muster(cluster, "revocations"))
     backup_directory = backup_directory or create_base_backup(cluster)
-    time.sleep(2)
+    cluster.wait_for_nodes()
     device = cluster.open_device("all_tickets")
     for ticket_id in range(100, 100 + WRITE_COUNT):
         device.run_mutation("create_ticket", id=ticket_id, due_at="2030-01-01T00:00:00Z")
@@ -48,7 +48,7 @@ def check(cluster, has_trigger):
 
     # This fails if the declaration has removed the revocation.
     subprocess.run(undo_command, capture_output=True, check=False)
-    time.sleep(2)
+    cluster.wait_for_nodes()
     device.send_request("set_token", token=cluster.create_token(1))
     wait_for_verdicts(device)
     row_count = int(cluster.run_sql("SELECT count(*) FROM tickets WHERE id >= 100"))

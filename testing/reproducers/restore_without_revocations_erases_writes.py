@@ -20,6 +20,7 @@ def check(cluster, has_trigger):
     revocations_path = cluster.directory / "revocations.json"
     revocations_path.write_text(run_muster(cluster, "revocations"))
     assert json.loads(revocations_path.read_text()) == []
+    cluster.wait_for_nodes()
     device = cluster.open_device("all_tickets")
     device.run_mutation("rename_ticket", id=1, title="confirmed")
     device.wait_until_settled()

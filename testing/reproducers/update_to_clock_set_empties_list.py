@@ -4,7 +4,7 @@ Control: the next version stays within the limit of a list.
 """
 
 from clients_support import poll_until
-from harness import require_promise, run_reproducer, wait_until
+from harness import SETTLE_TIMEOUT_S, require_promise, run_reproducer, wait_until
 from offline_support import open_bundled_device, update_application
 
 SCHEMA = """
@@ -25,7 +25,7 @@ def check(cluster, has_trigger):
     device.set_online(True)
     wait_until(lambda: node.proxy.downstream_byte_count > 300_000, "the download has begun")
     device.restart("--offline")
-    has_rows = poll_until(lambda: device.get_rows("recent_visits"), 2)
+    has_rows = poll_until(lambda: device.get_rows("recent_visits"), SETTLE_TIMEOUT_S)
     require_promise(has_rows, f"offline, the list is {device.last_results['recent_visits']['status']} and has lost its 10 rows")
     node.proxy.downstream_bytes_per_s, start_index = None, len(device.events)
     device.set_online(True)

@@ -183,6 +183,11 @@ impl Database {
         self.inner.deployments.adaptations.borrow().clone()
     }
 
+    /// The catalogs and adaptations have every commit before these Unix microseconds of the database's clock.
+    pub fn get_schema_read_time(&self) -> i64 {
+        self.inner.deployments.read_at_us.load(std::sync::atomic::Ordering::Acquire)
+    }
+
     /// Commits a barrier with this number or a higher one, retrying until the stream carries it.
     pub fn request_barrier(&self, number: u64) {
         self.inner.stream.request_barrier(number);

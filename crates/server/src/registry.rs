@@ -54,6 +54,9 @@ pub struct NodeStatus {
     /// Those whose confirmed writes the database lacks, and that wait for `muster restore`.
     pub undeclared_restore_device_count: usize,
     pub stream_lag_ms: u64,
+    /// The node has loaded every deployment, schema change and revocation that was committed
+    /// before these Unix microseconds of the database's clock. It is 0 until the first reading.
+    pub schema_read_at_us: i64,
     /// The open subscriptions of each definition id, counted every few seconds.
     pub subscription_counts: BTreeMap<String, usize>,
 }
@@ -126,14 +129,16 @@ impl<'a> Registry<'a> {
     }
 
     async fn refresh(&mut self) -> Result<(), ServerError> {
+        let schema_read_at_us = self.node.database.get_schema_read_time();
         self.refresh_access().await?;
         self.node.replace_unknown_catalogs().await?;
         if self.usage_reported_at.elapsed() >= USAGE_INTERVAL {
             self.report_usage().await?;
         }
         let subscription_counts = self.subscription_counts.clone();
-        register_node(self.node, &NodeStatus { subscription_counts, ..self.node.get_status() })
-            .await?;
+        let status =
+            NodeStatus { schema_read_at_us, subscription_counts, ..self.node.get_status() };
+        register_node(self.node, &status).await?;
         peers::update_router(self.node).await?;
         // After a restore, the last mark tells the backup's rows from later ones.
         self.node.control.query("SELECT muster.mark_clock()", &[]).await.map(drop)

@@ -11,6 +11,7 @@ mod retyping;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 
 use foldhash::HashMap;
 use muster_catalog::ExecutableQuery;
@@ -41,6 +42,8 @@ const ENUMS_SQL: &str = "SELECT muster.describe_type(oid, -1) FROM pg_type WHERE
 pub(crate) struct Deployments {
     pub catalogs: watch::Sender<Vec<Arc<Catalog>>>,
     pub adaptations: watch::Sender<Arc<Adaptations>>,
+    /// The start of the last complete maintenance round, in Unix microseconds of the database's clock.
+    pub read_at_us: AtomicI64,
 }
 
 impl Deployments {

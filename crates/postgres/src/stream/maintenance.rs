@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::select_all;
@@ -52,7 +53,8 @@ const STATE_SQL: &str = "
            AND NOT EXISTS (SELECT FROM pg_db_role_setting, unnest(setconfig) AS setting
                            WHERE setrole = 0 AND setting ILIKE 'TimeZone=%' AND setdatabase IN
                                (0, (SELECT oid FROM pg_database WHERE datname = current_database()))),
-           ARRAY(SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'physical' AND active)";
+           ARRAY(SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'physical' AND active),
+           (extract(epoch FROM statement_timestamp()) * 1000000)::bigint";
 
 /// What a round keeps from the earlier ones.
 #[derive(Default)]
@@ -140,7 +142,9 @@ async fn run_round(
             break;
         }
     }
-    context.deployments.refresh(client).await
+    context.deployments.refresh(client).await?;
+    context.deployments.read_at_us.store(row.get(5), Ordering::Release);
+    Ok(())
 }
 
 /// Fails when another host has been promoted. A deposed primary can keep its connections open.

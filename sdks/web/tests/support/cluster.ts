@@ -24,8 +24,11 @@ export function removeDirectory(directory: string): void {
   rmSync(directory, { recursive: true, force: true, maxRetries: 10 });
 }
 
-/** Linux gives ports from 32768 up to other sockets, also while the tutorial's server is down. */
-export async function findFreePort(firstPort = randomInt(10_000, 30_000)): Promise<number> {
+/**
+ * The tutorial's servers are down at times. Meanwhile, Linux can give another socket a port from
+ * 32768 up, and a concurrent test's `PortReservation` can take one below 16384.
+ */
+export async function findFreePort(firstPort = randomInt(20_000, 30_000)): Promise<number> {
   for (let port = firstPort; ; port++) {
     const server = createServer().listen(port, '127.0.0.1');
     try {
