@@ -29,7 +29,10 @@ pub(crate) async fn read_peers_periodically(node: Arc<Node>) {
 /// A node whose link to the database is slow sends its devices to nodes that are up to date.
 /// The lag of an overloaded node moves no device: its load would only overload the next node.
 pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
-    let sql = "SELECT count(*), current_setting('max_connections')::bigint,
+    // A node whose renewal is late is no longer live, but it still has its connections.
+    let sql = "SELECT (SELECT count(*) FROM muster.nodes
+                       WHERE url <> $1 AND renewed_at > now() - interval '15 seconds'),
+                      current_setting('max_connections')::bigint,
                       bool_or(is_ready AND (status ->> 'stream_lag_ms')::bigint < $2) IS TRUE
                FROM muster.live_nodes WHERE url <> $1";
     let lag_ms = NORMAL_LAG.as_millis() as i64;
