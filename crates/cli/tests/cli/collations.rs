@@ -232,8 +232,11 @@ fn one_changed_name_of_a_long_list_sends_one_entry() {
 
 #[test]
 fn verify_finds_a_view_whose_order_is_not_that_of_postgresql() {
-    let mut cluster = start_cluster(ICU, 0);
-    cluster.run_sql("CREATE COLLATION sorting (provider = icu, locale = 'en-US')");
+    let mut cluster = Cluster::start(0);
+    // The background audit could rebuild a view first.
+    cluster.add_node(|config| config.limits.audit_interval_ms = 0);
+    cluster.run_sql(&format!("CREATE COLLATION names ({ICU}); CREATE COLLATION sorting ({ICU})"));
+    deploy_people(&mut cluster, "names", 0);
     let select = "SELECT id, name FROM people WHERE region_id = :auth_region_id";
     let order = "ORDER BY name COLLATE sorting, id";
     cluster.deploy_extra_definitions(
@@ -249,13 +252,18 @@ fn verify_finds_a_view_whose_order_is_not_that_of_postgresql() {
         device.subscribe(query, json!({}));
         wait_for_rows(&cluster, &mut device, query, &sql);
     }
-    // As after an upgrade of the server's ICU library, the order changes and no table does.
+    // As after an upgrade of the server's ICU library, the order changes and no table does. Any session
+    // can have cached the old locale. The new one has the same version, so the node keeps its views.
     cluster.run_sql(
-        "DO $$ BEGIN EXECUTE format('UPDATE pg_collation SET %I = ''sv'' WHERE collname = ''sorting''',
+        "DO $$ BEGIN EXECUTE format('UPDATE pg_collation SET %I = ''en-US-u-kr-hani'' WHERE collname = ''sorting''',
              CASE WHEN current_setting('server_version_num')::int < 170000 THEN 'colliculocale' ELSE 'colllocale' END);
          END $$;
-         SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE query LIKE 'SELECT u.number%'",
+         SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+         WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
     );
+    // The verdict proves that the stream has resumed.
+    device.mutate("add_one", json!({"id": 1}));
+    device.wait_for_verdicts();
     let output = cluster.try_command(&["verify", "--json"]);
     let report: Json = serde_json::from_slice(&output.stdout).unwrap();
     assert_contains(&report.to_string(), r#""different_count":2"#);

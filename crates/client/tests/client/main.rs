@@ -66,7 +66,8 @@ async fn a_query_ends_with_its_last_subscription_even_if_that_was_cancelled() {
     drop(first);
     assert_eq!(client.subscribe(TIMER, json!({})).await.unwrap().get_query_id(), query_id);
 
-    assert!(futures_util::FutureExt::now_or_never(client.subscribe(TIMER, json!({}))).is_none());
+    // The device's thread can answer within the first poll, and then nothing is cancelled.
+    while futures_util::FutureExt::now_or_never(client.subscribe(TIMER, json!({}))).is_some() {}
     drop(second);
     client.get_status().await.unwrap();
     assert_ne!(client.subscribe(TIMER, json!({})).await.unwrap().get_query_id(), query_id);

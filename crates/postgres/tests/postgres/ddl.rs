@@ -18,6 +18,7 @@ async fn ddl_invalidates_its_table_in_its_own_transaction() {
     let schema = format!("{SCHEMA} CREATE TYPE mood AS ENUM ('sad'); ALTER TABLE items ADD m mood");
     let fixture = Fixture::start_with(&schema, QUERIES, "").await;
     let mut node = fixture.start_node().await;
+    let recorder = fixture.lock_table_states().await;
     for (sql, id) in [
         "ALTER TABLE items ALTER quantity TYPE integer USING quantity + 1",
         "ALTER TABLE items ADD extra integer DEFAULT 5",
@@ -31,7 +32,7 @@ async fn ddl_invalidates_its_table_in_its_own_transaction() {
         fixture.run_sql(&format!("INSERT INTO items VALUES ({id})"));
         assert_eq!(node.receive_summaries().await, ["items !", &format!("items +{id}")], "{sql}");
         // Until then no fetch succeeds, so undoing the change needs no second invalidation.
-        fixture.run_sql(RECORD_SQL);
+        recorder.batch_execute(RECORD_SQL).await.unwrap();
     }
     fixture.run_sql("GRANT SELECT ON items TO PUBLIC; ALTER TABLE items ADD CHECK (id <> 0)");
     fixture.run_sql("CREATE TABLE other (id integer); CREATE INDEX ON items (owner)");

@@ -82,6 +82,7 @@ async fn commit_of_an_open_transaction_keeps_a_newer_description_of_its_table() 
     let sql = "BEGIN; SAVEPOINT first; INSERT INTO items SELECT generate_series(1001, 3000)";
     run_until_sent(&fixture, &mut node, &client, sql).await;
     client.batch_execute("ROLLBACK TO first").await.unwrap();
+    let _lock = fixture.lock_table_states().await;
     fixture.run_sql("ALTER TABLE items ADD extra integer DEFAULT 7");
     fixture.run_sql("INSERT INTO items VALUES (1)");
     assert_eq!(node.receive_summaries().await, ["items !", "items +1"]);
@@ -136,6 +137,7 @@ async fn oversized_transaction_that_also_alters_its_table_invalidates_it() {
     let fixture = Fixture::start().await;
     let options = Options { transaction_bytes_max: 100_000, ..create_options(&fixture) };
     let mut node = Node::start(options).await;
+    let _lock = fixture.lock_table_states().await;
     let insert = "INSERT INTO items SELECT generate_series(1, 3000)";
     fixture.run_sql(&format!("BEGIN; {insert}; TRUNCATE items; COMMIT"));
     fixture.run_sql(&format!("BEGIN; {insert}; ALTER TABLE items ADD extra integer; COMMIT"));

@@ -83,6 +83,7 @@ async fn subscriber_decodes_tables_described_before_it_joined_and_outlives_a_sto
     assert_eq!(relay.receive_summaries().await, ["items +1"]);
     let mut node = fixture.start_node().await;
     fixture.wait_for_sql(HAS_ONE_ACTIVE_SLOT).await;
+    let _lock = fixture.lock_table_states().await;
     fixture.run_sql("UPDATE items SET id = 2; ALTER TABLE items ADD extra integer");
     assert_eq!(node.receive_summaries().await, ["items 1>2", "items !"]);
 

@@ -6,12 +6,12 @@ use muster_cluster::TestDatabase;
 use muster_postgres::{Mutation, Options, PushOutcome, connect, create_grant_sql};
 use muster_stream::StreamEvent;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 
 use crate::proxy::Proxy;
 use crate::support::*;
 
 const SLOT_COUNT_SQL: &str = "(SELECT count(*) FROM pg_replication_slots)";
+const END_WALSENDER_SQL: &str = "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn stream_resumes_after_a_lost_connection_and_in_a_new_epoch_after_a_crash() {
@@ -40,10 +40,12 @@ async fn push_on_a_half_open_connection_is_retried_when_the_stream_reconnects() 
     let fixture = Fixture::start().await;
     let proxy = Proxy::start(&fixture.server);
     let node = Node::start(Options::new(&proxy.url)).await;
+    // The node must reconnect before it gives the frozen push up, after 2 s, so no step starts a process.
+    let client = fixture.connect().await;
     proxy.freeze_next_push();
     let outcome = node.database.push(create_push(1, 1, vec![Mutation::Tombstone]));
-    fixture.wait_for_sql("EXISTS (SELECT FROM muster.write_streams)").await;
-    fixture.run_sql("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+    wait_for_sql(&client, "EXISTS (SELECT FROM muster.write_streams)").await;
+    client.batch_execute(END_WALSENDER_SQL).await.unwrap();
     assert!(matches!(outcome.await, PushOutcome::Retry(reason) if reason.contains("reconnected")));
 }
 
@@ -52,15 +54,17 @@ async fn push_that_is_queued_while_the_epoch_changes_does_not_run() {
     let fixture = Fixture::start().await;
     let proxy = Proxy::start(&fixture.server);
     let node = Node::start(Options::new(&proxy.url)).await;
+    // The node must reconnect before it gives the frozen push up, after 2 s, so no step starts a process.
+    let client = fixture.connect().await;
     proxy.freeze_next_push();
     let [_unanswered, queued] = [1, 2].map(|sequence| {
         let request = create_push(1, sequence, vec![Mutation::Tombstone]);
         node.database.push(muster_postgres::PushRequest { epoch: Some(node.epoch), ..request })
     });
-    fixture.wait_for_sql("EXISTS (SELECT FROM muster.write_streams)").await;
+    wait_for_sql(&client, "EXISTS (SELECT FROM muster.write_streams)").await;
     // A new epoch without a restart, which would also end the frozen push and fail the queued one.
-    fixture.run_sql("DELETE FROM muster.epochs");
-    fixture.run_sql("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+    client.batch_execute("DELETE FROM muster.epochs").await.unwrap();
+    client.batch_execute(END_WALSENDER_SQL).await.unwrap();
     assert!(matches!(queued.await, PushOutcome::OtherEpoch(epoch) if epoch != node.epoch));
     assert_eq!(fixture.run_sql("SELECT sequence FROM muster.write_streams"), "1");
 }
@@ -153,8 +157,7 @@ async fn restart_position_follows_a_busy_database() {
     let url = format!("postgres://node:secret@127.0.0.1:{}/postgres", fixture.server.get_port());
     let _node = Node::start(Options::new(&url)).await;
     let sql = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'background writer'";
-    let background_writer = Pid::from_raw(fixture.run_sql(sql).parse().unwrap());
-    kill(background_writer, Signal::SIGSTOP).unwrap();
+    let background_writer = fixture.pause_idle_process(sql).await;
     let lsn = fixture.run_sql("SELECT pg_logical_emit_message(false, '', repeat('x', 20 << 20))");
     fixture
         .wait_for_sql(&format!("(SELECT restart_lsn >= '{lsn}' FROM pg_replication_slots)"))

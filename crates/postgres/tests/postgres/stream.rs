@@ -5,7 +5,6 @@ use muster_plan::Value;
 use muster_postgres::{Options, PushOutcome};
 use muster_stream::{Change, StreamEvent};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 
 use crate::support::*;
 
@@ -32,7 +31,10 @@ async fn heartbeats_repeat_only_this_nodes_highest_barrier() {
     node.database.request_barrier(5);
     let mut repeat_count = 0;
     while repeat_count < 3 {
-        if let StreamEvent::Transaction(transaction) = node.receive_event().await {
+        // The xid 0 is no commit. It reports activity while a heartbeat is late.
+        if let StreamEvent::Transaction(transaction) = node.receive_event().await
+            && transaction.xid != 0
+        {
             assert!(matches!(transaction.barrier, Some(1 | 7)), "{transaction:?}");
             repeat_count += usize::from(transaction.barrier == Some(7));
         }
@@ -147,9 +149,8 @@ async fn transaction_of_100_000_rows_arrives_whole() {
 async fn lagging_stream_delivers_a_write_with_its_watermark() {
     let fixture = Fixture::start().await;
     let mut node = fixture.start_node().await;
-    let walsender_id = fixture.run_sql("SELECT active_pid FROM pg_replication_slots");
-    let walsender_id = Pid::from_raw(walsender_id.parse().unwrap());
-    kill(walsender_id, Signal::SIGSTOP).unwrap();
+    let sql = "SELECT active_pid FROM pg_replication_slots";
+    let walsender_id = fixture.pause_idle_process(sql).await;
     let mutation = create_mutation(&fixture.catalog, "add_item", &[("id", 1), ("quantity", 1)]);
     let outcome = push_until_decided(&node.database, create_push(1, 1, vec![mutation])).await;
     assert_eq!(outcome, PushOutcome::Committed(create_cursor(1, 1)));

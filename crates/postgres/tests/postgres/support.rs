@@ -10,6 +10,8 @@ use muster_protocol::{DeviceId, StreamCursor, StreamId};
 use muster_stream::{
     Change, FetchError, FetchRequest, FetchResult, SliceRequest, StreamEvent, Transaction,
 };
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::sync::mpsc;
 
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -67,6 +69,35 @@ impl Fixture {
     #[track_caller]
     pub fn run_sql(&self, sql: &str) -> String {
         self.server.run_sql(sql).trim().to_owned()
+    }
+
+    /// Until the returned session ends, only it can record the tables' states. A node's poll adds an
+    /// invalidation if it finds an unrecorded TRUNCATE, or records DDL while a writer is open, so a
+    /// test that compares the exact events after DDL needs this.
+    pub async fn lock_table_states(&self) -> Client {
+        let client = self.connect().await;
+        let sql = "SELECT pg_advisory_lock('muster.tables'::regclass::oid::integer, 0)";
+        client.batch_execute(sql).await.unwrap();
+        client
+    }
+
+    /// Sends SIGSTOP to the process that `sql` selects, while that is idle. At another moment it could
+    /// hold a lock, and a node takes a walsender without a wait event for one that is decoding.
+    pub async fn pause_idle_process(&self, sql: &str) -> Pid {
+        let process_id = Pid::from_raw(self.run_sql(sql).parse().unwrap());
+        let client = self.connect().await;
+        let is_idle = format!(
+            "EXISTS (SELECT FROM pg_stat_get_activity({process_id})
+                     WHERE wait_event_type IN ('Activity', 'Client'))"
+        );
+        loop {
+            wait_for_sql(&client, &is_idle).await;
+            kill(process_id, Signal::SIGSTOP).unwrap();
+            if self.run_sql(&format!("SELECT {is_idle}")) == "t" {
+                return process_id;
+            }
+            kill(process_id, Signal::SIGCONT).unwrap();
+        }
     }
 
     pub async fn wait_for_sql(&self, condition: &str) {

@@ -106,7 +106,15 @@ impl Fixture {
     }
 
     pub fn connect_devices(&self, count: usize) -> Vec<RawConnection> {
-        (0..count).map(|index| self.connect_device(&format!("device-{index}"))).collect()
+        let mut devices = Vec::new();
+        for index in 0..count {
+            devices.push(self.connect_device(&format!("device-{index}")));
+            // The node closes a connection that has been silent for a minute.
+            for device in devices.iter_mut().filter(|_| index % 10 == 9) {
+                device.send_message(muster_protocol::ClientMessage::Heartbeat { time_ms: 0 });
+            }
+        }
+        devices
     }
 
     pub fn create_subscription(&self, id: u32, query: &str, argument: Value) -> Subscription {
