@@ -121,10 +121,10 @@ These seeds failed later. The first five pass since a held query [rolls back on 
 | Simulation 880 | After an erasure, a list that omitted the row of a rejected write called itself complete |
 | None: found by reading | A row stayed for its own write or its parent's, while another writer had changed its link. A write to the former parent then removed it, although a pending claim made it match |
 | 107134916 | A spare row had moved up, because a write had made a member's rank unknown. The list reopened behind another that had the new rank, and took only its first members for shown. The store now has such rows while other memberships can move a pending row |
+| 112157540 | A write admitted a row whose sort value was unknown, so the window showed it beyond its limit. The list reopened behind another that had the value, and the limit cut the row. The store now has the key of each shown row whose sort value another membership may supply |
 
-**Open.** In seed 112157540 a write admits a row whose sort value is unknown, so the window shows it beyond its limit. The list closes, and reopens behind another
-that has the value. The store does not say that the row was shown, so the limit cuts it. Storing such rows with `moved_up_keys` should fix it, but must leave out inserts: a
-backlog of rows that are sorted by `now()` would be stored again at each write.
+**Cost of the last fix.** A write that adds such a row stores all their keys again. A predicted `now()` and an insert's own unknown default do not count, so
+a backlog of plain inserts stores nothing. No time was measured.
 
 The last three sweeps had one failure in 600,000 histories. Those before them had 0.5 to 2 in 100,000, so two clean sweeps do not show that no cause is left.
 

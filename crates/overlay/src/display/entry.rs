@@ -16,6 +16,8 @@ pub(crate) struct PendingEntry {
     pub value_ordinals: Vec<ValueOrdinals>,
     /// `row` has values of a base row that the membership lacks, and another one may have.
     pub has_copied_values: bool,
+    /// A sort value of `row` is unknown, and another membership may get it.
+    pub lacks_sort_value: bool,
     /// The written rows that the estimate has read.
     pub written_rows: Vec<RowId>,
     /// The rows that the last proof has read, if a write to one of them can change the entry.

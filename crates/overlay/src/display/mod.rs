@@ -98,8 +98,11 @@ pub(crate) struct Display {
     rows: RowList,
     groups: Groups,
     window: Option<Window>,
-    /// The shown spare rows, while other memberships can move a pending row before them. A reopened
-    /// query may have other such memberships, and cannot derive that these rows were shown.
+    /// The keys of the entries with `lacks_sort_value`, if there is a `window`.
+    unranked_roots: BTreeSet<Key>,
+    /// The shown roots that other memberships can put beyond the LIMIT: those of `unranked_roots`, and the
+    /// spare rows that a pending row can precede. A reopened query may have other such memberships, and
+    /// cannot derive that these rows were shown.
     moved_up_keys: Vec<Key>,
     changes: Changes,
     result: Option<Arc<QueryResult>>,
@@ -147,6 +150,7 @@ impl Display {
             unknown_target_writes: WritesWithUnknownTargets::default(),
             identities: Identities::default(),
             window: plan.limit.map(|limit| Window::new(limit as usize, rows.clone())),
+            unranked_roots: BTreeSet::new(),
             moved_up_keys: Vec::new(),
             rows,
             groups,
@@ -418,16 +422,22 @@ impl Display {
 
     /// See [`Self::moved_up_keys`]. `shown` are the rows of the result.
     fn list_moved_up_keys(&self, members: &Members, shown: &RowList) -> Vec<Key> {
+        let has_shown_row = |key: &&Key| {
+            let row = self.entries[*key].row.as_ref();
+            row.is_some_and(|row| shown.find_row(row.get_sort_key()).is_some())
+        };
+        let mut keys = Vec::from_iter(self.unranked_roots.iter().filter(has_shown_row).cloned());
         let Some(limit) = self.query.plan.limit.filter(|_| {
             self.window.is_some() && (self.undecided_count > 0 || !self.evidence_roots.is_empty())
         }) else {
-            return Vec::new();
+            return keys;
         };
         let is_shown = |row: &&Arc<Row>| {
             shown.find_row(row.get_sort_key()).is_some_and(|row| !row.has_pending_writes())
         };
         let spare_rows = members.iter_rows().skip(limit as usize).take(self.entries.len());
-        spare_rows.filter(is_shown).map(|row| get_root_key(&self.query, row)).collect()
+        keys.extend(spare_rows.filter(is_shown).map(|row| get_root_key(&self.query, row)));
+        keys
     }
 
     /// Decides a root again. `member` is the entry that the last result was based on.
@@ -535,6 +545,7 @@ impl Display {
             self.evidence_roots.remove(key);
             self.history_roots.remove(key);
             self.hidden_roots.remove(key);
+            self.unranked_roots.remove(key);
         }
         if let Some(entry) = entry {
             self.undecided_count += usize::from(entry.is_undecided);
@@ -546,6 +557,8 @@ impl Display {
             self.evidence_roots.extend(entry.depends_on_evidence.then(|| key.clone()));
             self.hidden_roots
                 .extend((entry.is_undecided && entry.row.is_none()).then(|| key.clone()));
+            self.unranked_roots
+                .extend((entry.lacks_sort_value && self.window.is_some()).then(|| key.clone()));
             self.history_roots
                 .extend((entry.history.is_some() || entry.is_disputed).then(|| key.clone()));
             self.entries

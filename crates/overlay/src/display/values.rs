@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use muster_plan::{ColumnRef, Expr, LinkKind, Scope, Value, copy_ranks};
+use muster_plan::{ColumnRef, Expr, LinkKind, Output, Scope, Value, copy_ranks};
 
 use super::copies::{NewestValues, collect_data, replay_shown};
 use super::decision::{Decider, Previous};
@@ -168,6 +168,13 @@ impl Decider<'_> {
                 || values.row.as_ref().is_some_and(|row| !values.is_confirmed && !is_new(row))
         };
         entry.has_copied_values = sources.iter().any(is_copied);
+        let is_row_order = matches!(query.plan.output, Output::Rows { .. });
+        entry.lacks_sort_value = is_row_order
+            && query.plan.order.iter().any(|key| {
+                let mut columns = query.field_reads[key.index].columns.iter();
+                is_unknown(&values[key.index])
+                    && columns.any(|column| column.source > 0 || is_copied(&sources[0]))
+            });
         entry.watched_rows.extend(sources.iter().flat_map(|source| source.origins.clone()));
         if values == row.get_fields()[..values.len()]
             && predicted_fields == row.get_predicted_fields()

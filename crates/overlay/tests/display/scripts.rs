@@ -89,6 +89,7 @@ test_scripts! {
     reopened_query_keeps_a_refusal_from_before_its_last_write,
     reopened_query_keeps_a_written_row_behind_two_rejections,
     reopened_window_keeps_the_row_that_an_undecided_one_overtakes,
+    reopened_window_keeps_a_written_row_whose_rank_a_newer_list_gives,
     reopened_window_keeps_the_spare_row_that_had_moved_up,
     reopened_window_retains_no_row_that_its_limit_had_cut,
     reopened_window_takes_no_spare_row_for_shown_because_of_a_later_write,
@@ -175,10 +176,4 @@ test_scripts! {
     written_row_stays_when_its_witness_is_confirmed_elsewhere,
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
-}
-
-// This shows an open bug: see `journal/bugs/rare-histories-lose-or-keep-a-row.md`.
-test_scripts! {
-    #[should_panic(expected = "rule: VanishedWrite")]
-    reopened_window_keeps_a_written_row_whose_rank_a_newer_list_gives,
 }
