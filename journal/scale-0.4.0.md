@@ -98,7 +98,17 @@ and 28 always arrived. Of four devices of one depot, one got the depot's `depot_
 connections that end early, as under this overload. But the logs have no frames and do not say which connections got `Welcome`, and the run was not repeated. Nor do they include the two reconnects, which may have
 reached the other node or shifted the ids.
 
-**Fix.** `Hello` omits no list while any has a waiting update. The tests are in `crates/protocol/tests/protocol/repeated_lists.rs`. A device with the SDK of 0.3.0 keeps the bug.
+**Fix.** `Hello` omits no list while any has a waiting update. The tests are in `crates/protocol/tests/protocol/repeated_lists.rs`.
+
+**Installed SDKs.** 0.2.0 and 0.3.0 keep what they have omitted, and send all of it on `RequestLists`. So the node restores no list for a device without `SeenCommits`, and always
+asks. It skips that only where those SDKs cannot omit: with a backlog, and before the store's first `Welcome`. `released_device_omits_subscription.py` ends the connection of the
+real 0.3.0 between the last piece of a list's first update and its checkpoint. One such connection is enough, and the list stayed `loading` before the fix.
+
+| Option | Result |
+|---|---|
+| Ask only if `repeated_lists` is `None` | A digest can match and still not cover an omitted list, which shifts the ids |
+| Restore, unless the last connection had an unfinished transfer | The update outlasts connections of which the node knows nothing |
+| Always ask | Chosen. An old device that returns to its last node without a backlog pays one round trip and its subscriptions' bytes, as after a node's restart. Any other answers with an empty `Subscribe`, and waits for nothing. No time was measured |
 
 **Wrong guesses.** A slice without a deadline after 0cabcd9c, a barrier that was lost with the stream, and a lost `ListTransferEvent`. Reading the code found none of them.
 

@@ -199,7 +199,8 @@ pub enum ServerMessage {
     RetryQueries,
     /// Replaces the `urls` of `Welcome`.
     Nodes(Vec<String>),
-    /// The node does not know [`Hello::repeated_lists`], so the device subscribes to these lists.
+    /// The node has not restored [`Hello::repeated_lists`], so the device subscribes to each list that
+    /// its `Hello` has omitted.
     RequestLists,
     /// The heartbeat with `device_time_ms` has arrived at `time_ms` on the node's monotonic clock,
     /// which was 0 when `Hello` arrived.

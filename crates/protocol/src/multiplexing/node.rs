@@ -109,6 +109,11 @@ impl NodeMultiplexer {
         subscriptions.len() - count
     }
 
+    /// Asks the device for every list that `Hello` has omitted, instead of [`Self::add_repeated_lists`].
+    pub fn request_lists(&mut self) {
+        (self.previous_lists, self.lacks_repeated_lists) = (PreviousLists::default(), true);
+    }
+
     /// May replace the digests of the subscriptions.
     pub fn receive_hello(
         &mut self,

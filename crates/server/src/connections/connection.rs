@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use muster_protocol::{
     Attempt, ClientMessage, ErrorCode, Hello, NodeMultiplexer, QUERY_COUNT_MAX, SeenCommits,
-    ServerMessage, SetRequest, Subscription, WireError, decode_client_frame, decode_hello_token,
+    ServerMessage, SetRequest, StreamState, Subscription, WireError, decode_client_frame,
+    decode_hello_token,
 };
 use tokio::time::{Instant, timeout};
 
@@ -161,6 +162,11 @@ impl Connection {
         let route = node.route_device(&profile, device_id, is_new)?;
         node.admission.check_suspension(&token.subject)?;
         node.admission.subscription_rate.consume(&token.subject, cost)?;
+        // Before version 4, a device that returns without a backlog can omit lists from `subscriptions`
+        // that `repeated_lists` does not cover, even if that is `None`.
+        let may_lack_lists = seen_commits.is_none()
+            && database_id.is_some()
+            && !streams.iter().any(StreamState::has_backlog);
         let history = Box::pin(DeviceHistory::check_commits(node, seen_commits)).await?;
 
         let id = node.next_session_id.fetch_add(1, Ordering::Relaxed);
@@ -170,9 +176,13 @@ impl Connection {
             hello_received_at.into_std(),
         );
         let mut multiplexer = NodeMultiplexer::new(node.take_transfers(&token, device_id).await);
-        let repeated_count =
-            multiplexer.add_repeated_lists(hello.repeated_lists, &mut subscriptions);
-        node.admission.subscription_rate.consume(&token.subject, repeated_count)?;
+        if may_lack_lists {
+            multiplexer.request_lists();
+        } else {
+            let repeated_count =
+                multiplexer.add_repeated_lists(hello.repeated_lists, &mut subscriptions);
+            node.admission.subscription_rate.consume(&token.subject, repeated_count)?;
+        }
         multiplexer.receive_hello(partial_transfers, &mut subscriptions);
         let (session, queues) = Session::new(
             id,
