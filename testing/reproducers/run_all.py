@@ -16,6 +16,8 @@ from harness import create_templates
 DIRECTORY = Path(__file__).resolve().parent
 # These take up to two minutes, so they start first.
 SLOW_NAME_PREFIXES = ("wrong_clock_expires_lists", "firefox_", "kotlin_", "web_")
+# These also use other slots' cores, up to this count. Thirty idle nodes and their database need 1.4 cores.
+CORE_COUNTS = {"thirty_nodes_share_300_connections": 8}
 
 
 @dataclass
@@ -56,7 +58,9 @@ def create_slots(slot_count):
 def run_script(path, arguments, slots):
     slot = slots.get()
     environment = {**os.environ, "REPRODUCER_PORTS": slot.port_range, "PYTHONPATH": str(DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
-    wrapper = ["taskset", "--cpu-list", ",".join(map(str, slot.cores)), "timeout", "-k", "60", "900"]
+    other_cores = sorted(os.sched_getaffinity(0) - set(slot.cores))
+    cores = [*slot.cores, *other_cores][:max(len(slot.cores), CORE_COUNTS.get(path.stem, 0))]
+    wrapper = ["taskset", "--cpu-list", ",".join(map(str, cores)), "timeout", "-k", "60", "900"]
     result = subprocess.run([*wrapper, sys.executable, "-u", path, *arguments], env=environment,
                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace", check=False)
     slots.put(slot)
