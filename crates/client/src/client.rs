@@ -7,6 +7,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::dispatch::{Command, Dispatcher, Reply, Requester};
 use crate::events::{EventSender, create_event_feed};
+use crate::expiry::ExpiringResult;
 use crate::timing::SharedTiming;
 use crate::{
     ConnectionStatus, ConnectionTiming, DeviceId, Driver, Error, Events, JsonObject, MutationId,
@@ -243,30 +244,30 @@ pub(crate) fn require_object(
 
 /// A live query. Dropping it unsubscribes.
 pub struct Subscription {
-    results: watch::Receiver<Arc<QueryResult>>,
+    results: watch::Receiver<ExpiringResult>,
     returned: Option<Arc<QueryResult>>,
     commands: mpsc::UnboundedSender<Command>,
 }
 
 impl Subscription {
     pub(crate) fn new(
-        results: watch::Receiver<Arc<QueryResult>>,
+        results: watch::Receiver<ExpiringResult>,
         commands: mpsc::UnboundedSender<Command>,
     ) -> Self {
         Self { results, returned: None, commands }
     }
 
     fn get_name_and_arguments(&self) -> (String, JsonObject) {
-        let result = self.results.borrow();
+        let result = &self.results.borrow().result;
         (result.name.to_string(), JsonObject::clone(&result.arguments))
     }
 
     pub fn get_query_id(&self) -> QueryId {
-        self.results.borrow().query_id
+        self.results.borrow().result.query_id
     }
 
     pub fn get_result(&self) -> Arc<QueryResult> {
-        self.results.borrow().clone()
+        self.results.borrow().get_result()
     }
 
     /// The newest result that this method has not returned yet; the first call returns at once.
@@ -284,8 +285,13 @@ impl Subscription {
         &mut self,
         mut predicate: impl FnMut(&QueryResult) -> bool,
     ) -> Result<Arc<QueryResult>, Error> {
-        let result = self.results.wait_for(|result| predicate(result)).await;
-        result.map(|result| result.clone()).map_err(|_| Error::Closed)
+        loop {
+            let result = self.results.borrow_and_update().get_result();
+            if predicate(&result) {
+                return Ok(result);
+            }
+            self.results.changed().await.map_err(|_| Error::Closed)?;
+        }
     }
 }
 

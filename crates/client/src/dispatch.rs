@@ -1,13 +1,13 @@
 //! The task that owns a client's driver, and routes its outputs to the handles that wait for them.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
 
 use muster_device::{Output, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use crate::events::EventSender;
-use crate::{Driver, Error, Event, JsonObject, Preload, QueryId, QueryResult, Subscription};
+use crate::expiry::ExpiringResult;
+use crate::{Driver, Error, Event, JsonObject, Preload, QueryId, Subscription};
 
 pub(crate) enum Command {
     Run(Request, Requester),
@@ -37,7 +37,7 @@ pub(crate) struct Dispatcher {
     driver: Driver,
     /// One per unanswered request, in order.
     requesters: VecDeque<Option<Requester>>,
-    results: HashMap<QueryId, watch::Sender<Arc<QueryResult>>>,
+    results: HashMap<QueryId, watch::Sender<ExpiringResult>>,
     events: Option<EventSender>,
     status_changes: watch::Sender<()>,
 }
@@ -104,6 +104,19 @@ impl Dispatcher {
                 Output::Event(event) => self.send_event(event),
             }
         }
+        // A confirmation that changes no row extends a deadline without an output.
+        let mut restored_ids = Vec::new();
+        for (&id, sender) in &self.results {
+            let deadline = self.driver.find_result_deadline(id);
+            if sender.send_if_modified(|result| result.set_deadline(deadline)) {
+                restored_ids.push(id);
+            }
+        }
+        // A reader that calls `get_result` after each event would otherwise keep the expired status.
+        if !restored_ids.is_empty() {
+            self.driver.repeat_results(&restored_ids);
+            self.send_outputs();
+        }
     }
 
     fn release_query(&mut self, (name, arguments): (String, JsonObject)) -> Request {
@@ -125,10 +138,11 @@ impl Dispatcher {
                 if !is_shared {
                     self.results.remove(&result.query_id);
                 }
+                let deadline = self.driver.find_result_deadline(result.query_id);
                 let sender = self
                     .results
                     .entry(result.query_id)
-                    .or_insert_with(|| watch::Sender::new(result));
+                    .or_insert_with(|| watch::Sender::new(ExpiringResult { result, deadline }));
                 Reply::Subscription(Subscription::new(sender.subscribe(), commands))
             }
             response => match preloaded_query {
@@ -143,7 +157,8 @@ impl Dispatcher {
         if let Event::Notification(changes) = &event {
             for change in changes {
                 if let Some(sender) = self.results.get(&change.result.query_id) {
-                    sender.send_replace(change.result.clone());
+                    let deadline = self.driver.find_result_deadline(change.result.query_id);
+                    sender.send_replace(ExpiringResult { result: change.result.clone(), deadline });
                 }
             }
         }

@@ -162,6 +162,16 @@ impl Driver {
         self.network.timing.clone()
     }
 
+    /// When the last result of the query `id` stops being `Current`, and its `confirmed_at_ms` from then on.
+    pub(crate) fn find_result_deadline(&self, id: QueryId) -> Option<(Instant, u64)> {
+        let Expiration { deadline, confirmed_at_ms, .. } = self.outputs.find_expiration(id)?;
+        Some((self.clock.start.checked_add(deadline)?, confirmed_at_ms))
+    }
+
+    pub(crate) fn repeat_results(&mut self, ids: &[QueryId]) {
+        self.outputs.notify_results(ids, self.clock.start.elapsed());
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.poll_output()
     }

@@ -1,10 +1,11 @@
-//! Ends the status `Current` outside the device, which cannot while it waits for its disk.
+//! Ends the status `Current` outside the device, which cannot while it waits for its disk or for a thread.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_device::{Expiration, Output, Response};
+use tokio::time::Instant;
 
 use crate::{Event, QueryId, QueryResult, QueryStatus, ResultChange, RowPage};
 
@@ -70,10 +71,15 @@ impl ExpiringOutputs {
 
     /// Also restores `Current` if a confirmation arrived before the device noticed the deadline.
     pub fn update_statuses(&mut self, now: Duration) {
+        self.notify_results(&[], now);
+    }
+
+    /// Notifies each result whose status has changed, and those of `repeated_ids` in any case.
+    pub fn notify_results(&mut self, repeated_ids: &[QueryId], now: Duration) {
         let mut changes = Vec::new();
         for (id, result) in &mut self.results {
             let expiration = self.expirations[id];
-            if result.status != expiration.get_status(now) {
+            if result.status != expiration.get_status(now) || repeated_ids.contains(id) {
                 let previous = Some(result.clone());
                 apply_expiration(result, expiration, now);
                 changes.push(ResultChange { result: result.clone(), previous });
@@ -90,8 +96,42 @@ impl ExpiringOutputs {
         current.map(|current| self.expirations[&current.query_id].deadline).min()
     }
 
+    pub fn find_expiration(&self, id: QueryId) -> Option<Expiration> {
+        self.expirations.get(&id).copied()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+}
+
+/// A subscription's result. Its reader ends `Current`, because the client's task may not be running.
+pub(crate) struct ExpiringResult {
+    pub result: Arc<QueryResult>,
+    /// When `result` stops being `Current`, and its `confirmed_at_ms` from then on.
+    pub deadline: Option<(Instant, u64)>,
+}
+
+impl ExpiringResult {
+    pub fn get_result(&self) -> Arc<QueryResult> {
+        let mut result = self.result.clone();
+        if let Some(status) = self.find_expired_status() {
+            Arc::make_mut(&mut result).status = status;
+        }
+        result
+    }
+
+    /// Returns whether the result is `Current` again, after a reader may have seen it expire.
+    pub fn set_deadline(&mut self, deadline: Option<(Instant, u64)>) -> bool {
+        let was_expired = self.find_expired_status().is_some();
+        self.deadline = deadline;
+        was_expired && self.find_expired_status().is_none()
+    }
+
+    fn find_expired_status(&self) -> Option<QueryStatus> {
+        let (deadline, confirmed_at_ms) = self.deadline?;
+        let is_expired = self.result.status == QueryStatus::Current && deadline <= Instant::now();
+        is_expired.then_some(QueryStatus::Stale { confirmed_at_ms })
     }
 }
 
@@ -114,9 +154,9 @@ mod tests {
         Expiration { deadline, confirmed_at_ms: number, position, watermark: number }
     }
 
-    fn create_notification(number: u64) -> Output {
+    fn create_result(number: u64) -> Arc<QueryResult> {
         let expiration = create_expiration(number);
-        let result = Arc::new(QueryResult {
+        Arc::new(QueryResult {
             query_id: 1,
             name: "jobs".into(),
             arguments: Arc::default(),
@@ -131,8 +171,12 @@ mod tests {
             position: Some(expiration.position),
             watermark: expiration.watermark,
             expiration: Some(expiration),
-        });
-        Output::Event(Event::Notification(vec![ResultChange { result, previous: None }]))
+        })
+    }
+
+    fn create_notification(number: u64) -> Output {
+        let change = ResultChange { result: create_result(number), previous: None };
+        Output::Event(Event::Notification(vec![change]))
     }
 
     /// Each step has the checkpoints that changed the rows, and its last checkpoint. Returns each
@@ -160,6 +204,24 @@ mod tests {
     #[test]
     fn a_restored_result_has_the_position_of_the_checkpoint_that_confirmed_it() {
         assert_eq!(run_steps(&[(&[1], 1), (&[], 3)], 2), [(Some(1), 1), (None, 3)]);
+    }
+
+    #[test]
+    fn a_result_that_only_its_reader_saw_expire_is_notified_again() {
+        let result = create_result(1);
+        let (now, period) = (Instant::now(), Duration::from_secs(3600));
+        let mut shown = ExpiringResult { result, deadline: Some((now, 1)) };
+        assert_eq!(shown.get_result().status, QueryStatus::Stale { confirmed_at_ms: 1 });
+        assert!(!shown.set_deadline(Some((now, 1))));
+        assert!(shown.set_deadline(Some((now + period, 2))));
+        assert!(!shown.set_deadline(Some((now + 2 * period, 3))));
+        assert_eq!(shown.get_result().status, QueryStatus::Current);
+
+        let mut outputs = ExpiringOutputs::default();
+        let expirations = BTreeMap::from([(1, create_expiration(3))]);
+        outputs.add_outputs([create_notification(3)].into_iter(), expirations, Duration::ZERO);
+        outputs.notify_results(&[1], Duration::ZERO);
+        assert_eq!(std::iter::from_fn(|| outputs.poll_output()).count(), 2);
     }
 
     #[test]

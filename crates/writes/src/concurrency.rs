@@ -247,4 +247,29 @@ mod tests {
         assert!(!limit.has_room(deadline - STEP) && limit.has_room(deadline));
         assert!(limit.has_room(start_time - STEP), "a clock that is set back stops the pushes");
     }
+
+    /// After a failover every session is new, and its first transaction also loads the system catalogs.
+    #[test]
+    #[should_panic(expected = "transactions execute on 8 cores")]
+    fn transactions_of_new_sessions_stay_within_the_limit() {
+        const CATALOG_CPU_TIME: Duration = Duration::from_millis(400);
+        let (node_count, core_count, sessions_per_node) = (3, 8, 10);
+        let mut limits = Vec::from_iter((0..node_count).map(|_| ConcurrencyLimit::default()));
+        let mut session_counts = vec![0; node_count];
+        // No transaction can end before this time, even with a core of its own.
+        let step_count = CATALOG_CPU_TIME.div_duration_f64(STEP) as u32;
+        for now in (0..step_count).map(|number| STEP * number) {
+            for (limit, session_count) in limits.iter_mut().zip(&mut session_counts) {
+                if *session_count < sessions_per_node && limit.has_room(now) {
+                    limit.add_transaction(WRITE_COUNT, QUEUE_TIME, now);
+                    *session_count += 1;
+                }
+            }
+        }
+        let executing_count: usize = session_counts.iter().sum();
+        assert!(
+            executing_count < core_count + 3 * node_count,
+            "{executing_count} transactions execute on {core_count} cores"
+        );
+    }
 }

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
+use muster_client::{Client, Options, QueryResult, QueryStatus};
 use muster_protocol::{ClientMessage, ServerMessage};
+use tokio::time::timeout;
 
 use crate::harness::*;
 
@@ -152,4 +154,20 @@ fn a_bulk_load_never_leaves_a_list_current_while_it_is_behind() {
         );
         has_left
     });
+}
+
+/// The runtime has one thread, so the client's task cannot run while the test blocks it.
+#[tokio::test]
+async fn a_result_expires_while_the_task_of_the_client_cannot_run() {
+    let cluster = Cluster::start(1);
+    let device = cluster.get_device_options(1);
+    let client =
+        Client::open(Options::new(device.store_path, device.urls, device.token)).await.unwrap();
+    let mut subscription = client.subscribe(OPEN_JOBS, json!({})).await.unwrap();
+    let is_current = |result: &QueryResult| result.status == QueryStatus::Current;
+    timeout(TIMEOUT, subscription.wait_until(is_current)).await.unwrap().unwrap();
+    std::thread::sleep(Duration::from_millis(CURRENT_AGE_MAX_MS));
+    let status = subscription.get_result().status.clone();
+    assert!(matches!(status, QueryStatus::Stale { .. }), "expected a stale result, got {status:?}");
+    timeout(TIMEOUT, subscription.wait_until(is_current)).await.unwrap().unwrap();
 }
