@@ -24,3 +24,14 @@ then had the same sort key as the confirmed one. The checkpoint added the confir
 
 The row of a temporary id now always has that id in its key. Making the key's columns unknown would have fixed it too, but a row with the key `current_date` would then
 enter no list of today. `inserted_row_with_copied_key_vanishes.py` is the test.
+
+## A newer list disproved the temporary row
+
+**Found by** the independent record, by a model. An accepted insert left a held list at the rejection of any other write, and a closed list that reopened beside a newer one.
+
+**Cause.** A complete list that reflects the insert has the row under its real key. It so lacks the temporary id, which counted as a proof that the row does not match. The
+overlay's random histories have no generated keys, so no sweep could find that.
+
+**Fix.** No membership excludes a row whose insert the judged query lacks, if its key is unknown.
+
+**Cost.** If another writer has since deleted the real row, the lagging list shows it until its own checkpoint. `accepted_insert_leaves_lagging_list.py` is the test.

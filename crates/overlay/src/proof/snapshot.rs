@@ -140,8 +140,12 @@ impl<'a> Snapshot<'a> {
                 && row.estimate.presence_before == Presence::Present
                 && encode_row(&key)[..] == row.id.key[..]
         };
+        // A membership that reflects an insert whose key the server generates has the row under that key.
+        let has_generated_key =
+            row.estimate.is_new && row.key.iter().any(|(_, datum)| is_unknown(&datum.value));
         let is_exclusion = move |&(index, members): &(usize, &Members)| {
-            members.query.sources[0].table.id == row.id.table
+            !has_generated_key
+                && members.query.sources[0].table.id == row.id.table
                 && members.is_exhaustive
                 && !row.holders.contains(&(index, 0))
                 && (!members.is_partial
