@@ -109,3 +109,41 @@ puts a contested write in doubt (`constraint_hides_ordering_guard_cases.py`).
 Following the value from write to write would need data flow on the device. A condition on two columns now puts the write in doubt, like a
 function, if one of them can be a version (`stored_version_overwrite_cases.py`). Joins by keys and references are exempt. The cost is more
 rejections of contested writes after a rejection, for a condition such as `stock >= reserved`.
+
+## Constraints and views without a trigger
+
+With only a unique key, a `CHECK` or a view's join as the guard, the second edit still overwrote. The independent test, by a model, then wrote 29 forms
+that deploy, and most of them overwrote. `constraint_guards.sql` lists from the catalogs the columns that each constraint or view reads beside an
+argument's column. A write is in doubt after a rejected write of one of those.
+
+| Option | Outcome, by reading unless it was chosen |
+|---|---|
+| Trials for every constraint | A key refuses only the values that rows have, and a history that begins at 5 accepts the substitutes 0 and 1. |
+| Only after a rejection of class 23 | The first edit can be rejected for another statement, and a view's join gives `no_row`. |
+| After any rejection, as for a function | A conflict in one table rejects the contested writes of every table with a composite key. |
+| After a rejected write of the constraint's columns | Chosen. Wicklow has no such guard, so its pushes run no further statement. |
+
+What went wrong:
+
+- An integer primary key first counted after a `dependency_rejected` too. That rejected the other note's edits in `indirect_guard_dependency.py`.
+- Any two columns that a view computes with were first a pair. A sum by a `list_id` without a foreign key then rejected one of 28 independent writes.
+  The version must now be able to change, or be in another table.
+- An aggregate's argument has the form of a selected column in the parsed view, so `max(seen) = max(revision)` had no pair.
+- The states of 212 mutations took 4.2 to 4.7 CPU seconds in place of 1.7. I blamed custom plans, but generic ones gained nothing: the default estimate of 1,000
+  rows for a function made the planner scan `pg_attribute`. They now take 2.2 to 2.6 (three runs each, under load). A session reads a state once.
+
+An insert that replaces nothing is still applied after a duplicate key. The catalogs cannot tell the next revision of a log from the next tag of a note.
+
+## Skipped rows
+
+With `-- rows: any`, the stale edit was applied without a row, and the next one matched the office's revision.
+
+| Option | Outcome, by reading unless it was chosen |
+|---|---|
+| Refuse a version guard under `-- rows: any`, or reject the skip | The manual of 0.3.0 offers that line for this very statement. |
+| Put every edit after such a statement in doubt | An uncontested chain meets the device's own versions, and is rejected. |
+| Use the device's list of dependencies | It drops a write that is confirmed, so a backlog in two pushes loses it. |
+| Record an observed skip, and treat it as a rejection that the device does not see | Chosen. `write_effects` already has a row for each such write, so it needs no migration. |
+
+A count shows no skip if the statement names no number of rows, or if a `CASE` has the guard (`unobserved_skip_overwrites.py`). `ON CONFLICT DO NOTHING` is
+left out on purpose: an application that ensures a row before each edit would have its second edit rejected for meeting its first.

@@ -77,8 +77,8 @@ Every wrong answer came from a directed case without any injected fault.
 | The edit after a rejected one overwrote another writer, if an upsert compared the version of an argument's element. | The 26 forms | Fixed before it landed, and checked again |
 | It also did if a trigger's ordering guard failed as a constraint of the target. | `constraint_hides_ordering_guard_cases.py` | Fixed in 0cd0f1b3 and checked again |
 | It also did if the guard read the version from a row that a write had inserted. | The 16 forms | Fixed in 003942d8 and bef79f15, and checked again |
-| It still does if only a unique key, a `CHECK` or a join inside a view compares the version. | `constraint_or_view_as_guard_overwrites.py` | **Open** |
-| It also does if `-- rows: any` skips the first edit, which is then not rejected. | None | Documented |
+| It also did if only a unique key, a `CHECK` or a join inside a view compares the version. | `constraint_guard_overwrite_cases.py` | Fixed |
+| It also did if `-- rows: any` skipped the first edit, which is then not rejected. | `skipped_row_overwrite_cases.py` | Fixed if the row count shows it |
 | The rest of a `WITH` statement saw its change through a view, a function or a cascade, unlike in PostgreSQL. | The 53 mutations | Refused, and checked again |
 | With `-- rows: any`, a device predicts an element that is given twice as two updates. The result awaits confirmation. | None | Documented |
 | Twice, a valid write was `dependency_rejected` although every earlier rejection had been reported, 30 s and 12 s before. Both devices had restarted with pending writes. | The load | The first had a list from before that rejection, which is now documented. The second followed a key move and a failover, and is **not traced** |

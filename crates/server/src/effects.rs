@@ -100,7 +100,8 @@ async fn read_effects(
     receipts: &[&Receipt],
 ) -> Result<Option<Vec<Effects>>, ServerError> {
     let sql = "
-        SELECT (SELECT coalesce(jsonb_object_agg(sequence, effect), '{}') FROM muster.write_effects
+        SELECT (SELECT coalesce(jsonb_object_agg(sequence, effect - 'skipped_write'), '{}')
+                FROM muster.write_effects
                 WHERE (subject, device_id, stream_id) = ($1, $2, id) AND sequence BETWEEN first AND last)
         FROM unnest($3, $4, $5) WITH ORDINALITY AS receipts (id, first, last, number)
         JOIN muster.write_streams ON (subject, device_id, stream_id) = ($1, $2, id) AND sequence >= last

@@ -60,7 +60,10 @@ DECLARE
     basis jsonb;
     -- The result of muster.describe_doubts for `basis`, or NULL if it must be read.
     doubts jsonb;
+    write_arguments text[];
     is_in_doubt boolean;
+    constraint_doubt record;
+    trial_numbers jsonb;
 BEGIN
     has_application_code := false;
     IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
@@ -147,9 +150,9 @@ BEGIN
                 status := 'needs_serializable';
                 EXIT;
             ELSIF basis IS NOT NULL AND write_checks -> 'latest_us' IS NULL
-                AND (is_serializable OR state ? 'hidden_guards' OR basis -> 'precedes_unshown_guard' = 'true')
+                AND (is_serializable OR state ? 'hidden_guards' OR state -> 'has_constraint_guard' = 'true' OR basis -> 'precedes_unshown_guard' = 'true')
             THEN
-                doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id));
+                doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id, state ? 'may_follow_skip'));
                 IF state -> 'hidden_guards' ? 'records_versions' AND basis -> 'precedes_unshown_guard' = 'true' THEN
                     write_checks := coalesce(write_checks, '{}') || jsonb_build_object('seen_at_us', muster.find_seen_time(basis));
                 END IF;
@@ -159,12 +162,19 @@ BEGIN
                     EXIT WHEN index > 1;
                 END IF;
                 IF doubts ? 'rejections' THEN
-                    is_in_doubt := muster.is_in_doubt(
-                        mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
-                        state -> 'hidden_guards', doubts -> 'hidden_writers');
-                    IF NOT is_in_doubt AND state -> 'hidden_guards' ? 'trigger_arguments' THEN
+                    write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
+                    trial_numbers := state #> '{hidden_guards,trigger_arguments}';
+                    is_in_doubt := muster.is_in_doubt(mutation_id, write_arguments, state -> 'hidden_guards', doubts -> 'hidden_writers')
+                        OR trial_numbers IS NOT NULL AND muster.has_key_violation_in_row(mutation_id, write_arguments, doubts -> 'rejections');
+                    IF NOT is_in_doubt AND state -> 'has_constraint_guard' = 'true' THEN
+                        constraint_doubt := muster.find_constraint_doubt(mutation_id, write_arguments, doubts -> 'rejections');
+                        is_in_doubt := constraint_doubt.is_in_doubt IS TRUE;
+                        trial_numbers := (SELECT jsonb_agg(DISTINCT value) FROM jsonb_array_elements(
+                            coalesce(trial_numbers, '[]') || coalesce(constraint_doubt.trial_numbers, '[]')));
+                    END IF;
+                    IF NOT is_in_doubt AND trial_numbers IS NOT NULL THEN
                         is_in_doubt := true;
-                        write_checks := coalesce(write_checks, '{}') || jsonb_build_object('trigger_arguments', state #> '{hidden_guards,trigger_arguments}');
+                        write_checks := coalesce(write_checks, '{}') || jsonb_build_object('trigger_arguments', trial_numbers);
                     END IF;
                     IF is_serializable THEN
                         write_checks := muster.add_seen_time(coalesce(write_checks, '{}'), muster.find_seen_time(basis), is_in_doubt);
@@ -237,6 +247,12 @@ BEGIN
             IF first_sequence + index - 1 = ANY (dependency_sequences) THEN
                 checks := muster.add_rejected_dependencies(checks, push_subject, push_device_id, mutation_ids,
                     dependent_indexes, dependency_stream_ids, dependency_sequences, first_sequence + index - 1);
+            END IF;
+        ELSIF state ? 'may_follow_skip' AND doubts IS NOT NULL AND write_checks ? 'cursor' THEN
+            IF EXISTS (SELECT FROM muster.write_effects WHERE effect ? 'skipped_write'
+                       AND (subject, device_id, stream_id, sequence) = (push_subject, push_device_id, push_stream_id, first_sequence + index - 1))
+            THEN
+                doubts := NULL;
             END IF;
         END IF;
         decided_count := index;

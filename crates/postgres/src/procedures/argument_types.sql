@@ -166,6 +166,9 @@ BEGIN
         END IF;
         effects := effects || jsonb_build_object(concat('row count ', position), row_count);
         returned_rows[position] := written_rows;
+        IF statement -> 'skippable_columns' <> '[]' THEN
+            PERFORM set_config('muster.row_counts', concat_ws(' ', nullif(current_setting('muster.row_counts', true), ''), row_count), true);
+        END IF;
         IF row_count = 0 AND statement ? 'undecided_message' THEN
             RAISE object_in_use USING MESSAGE = statement ->> 'undecided_message', CONSTRAINT = 'muster_wait';
         END IF;

@@ -8,8 +8,9 @@ use muster_catalog::{
     order_guards_without_repeated_calls,
 };
 use muster_plan::{
-    Action, ArgumentComparison, Expr, MutationPlan, Operand, OperandRows, Parameter, ParameterUse,
-    PolicyRole, Statement, StatementOutline, Type, Value, quote_identifier,
+    Action, ArgumentComparison, Expr, Function, MutationPlan, Name, Operand, OperandRows,
+    Parameter, ParameterUse, PolicyRole, Statement, StatementOutline, Type, Value,
+    quote_identifier,
 };
 use serde_json::{Value as Json, json};
 
@@ -142,6 +143,18 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
             .map(|column| json!({"table": relation.table_sql, "name": column}))
     });
     description["paired_columns"] = paired.collect();
+    let compared = outline.relations.iter().enumerate().flat_map(|(index, relation)| {
+        let names = relation.compared_columns.iter().map(move |name| (name, index == 0));
+        let names = names.chain(relation.indirect_columns.iter().map(|name| (name, false)));
+        BTreeSet::from_iter(names).into_iter().map(|(name, is_target)| {
+            json!({"table": relation.table_sql, "name": name, "is_target": is_target})
+        })
+    });
+    description["compared_columns"] = compared.collect();
+    description["mixed_arguments"] = json!(list_mixed_arguments(plan, statement, &outline));
+    description["incremented"] = json!(outline.incremented_columns);
+    description["skippable_columns"] = json!(list_skippable_columns(statement, &outline));
+    description["list_arguments"] = describe_list_arguments(plan, statement, &outline);
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
     description["assigned_parameters"] = describe_assigned_parameters(&outline);
     description["names"] = describe_names(plan, statement, &outline);
@@ -190,6 +203,80 @@ fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BT
         .filter(is_written)
         .map(|parameter_use| parameter_use.parameter);
     indexes.filter(|index| plan.may_be_version(*index)).map(|index| index + 1).collect()
+}
+
+/// The numbers of the arguments that could be versions, and with which an assigned value computes beside a
+/// column. An amount that is added to its column is none, and nor is an operand of `coalesce`.
+fn list_mixed_arguments(
+    plan: &MutationPlan,
+    statement: &Statement,
+    outline: &StatementOutline,
+) -> BTreeSet<usize> {
+    let mut numbers = BTreeSet::new();
+    for branch in statement.iter_branches() {
+        for (column, expr) in &branch.assignments {
+            let (mut column_count, mut indexes) = (0, Vec::new());
+            expr.visit(&mut |operand| match operand {
+                Expr::Column(_) => column_count += 1,
+                Expr::Parameter(index) if plan.may_be_version(*index) => indexes.push(*index),
+                _ => {}
+            });
+            let name = &branch.rows[0].table.columns[*column].name;
+            let is_selection = matches!(expr, Expr::Call { function: Function::Coalesce, .. });
+            if column_count
+                > usize::from(is_selection || outline.incremented_columns.contains(name))
+            {
+                numbers.extend(indexes.iter().map(|index| index + 1));
+            }
+        }
+    }
+    numbers
+}
+
+/// The columns that can be versions of the rows which `statement` may skip without a rejection: those that
+/// it increments, or compares and assigns. If it names its rows, a trigger may assign any that it compares.
+pub(super) fn list_skippable_columns<'a>(
+    statement: &Statement,
+    outline: &'a StatementOutline,
+) -> BTreeSet<&'a Name> {
+    let is_counted = !statement.listed_keys.is_empty()
+        || statement.element_source.as_ref().is_some_and(|source| source.is_counted);
+    let may_skip = statement.row_count.is_some() && !is_counted;
+    let (Some(table), Some(target), true) =
+        (statement.get_table(), outline.relations.first(), may_skip)
+    else {
+        return BTreeSet::new();
+    };
+    let names_rows = statement.has_key() || statement.element_source.is_some();
+    let is_key = |name: &Name| table.key.iter().any(|&index| table.columns[index].name == *name);
+    let compared = (target.compared_columns.iter().chain(&target.indirect_columns))
+        .filter(|name| outline.updated_columns.contains(name) || names_rows && !is_key(name));
+    let columns = compared.chain(&outline.incremented_columns);
+    columns.filter(|_| !outline.updated_columns.is_empty()).collect()
+}
+
+/// The arguments whose elements may each name a row of `statement`.
+fn describe_list_arguments(
+    plan: &MutationPlan,
+    statement: &Statement,
+    outline: &StatementOutline,
+) -> Json {
+    let is_list = |usage: &&ParameterUse| {
+        let Parameter { value_type, is_claim, .. } = &plan.parameters[usage.parameter];
+        matches!(value_type, Type::Array(_))
+            && !(*is_claim || statement.has_key())
+            && !outline.assigned_values.iter().any(|value| value.range.contains(&usage.range.start))
+    };
+    let indexes = match &statement.element_source {
+        Some(source) => source.parameters.clone(),
+        None => {
+            outline.parameter_uses.iter().filter(is_list).map(|usage| usage.parameter).collect()
+        }
+    };
+    Json::from_iter(indexes.into_iter().map(|index| {
+        let is_json = matches!(plan.parameters[index].value_type, Type::Json | Type::Jsonb);
+        json!({"number": index + 1, "is_json": is_json})
+    }))
 }
 
 /// For each assigned column, the numbers of the parameters in its values.

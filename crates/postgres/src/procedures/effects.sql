@@ -3,6 +3,7 @@
 --   counts     per table, the number of rows inserted and the number of all rows changed, unless
 --              each statement changes exactly one
 --   rows       a hash of the keys of the rows that statements without a key have updated or deleted
+--   skipped_write  the result of muster.describe_skipped_write, which no receipt has
 -- Recording reads no table of the application.
 
 -- Whether a statement in a WITH clause can return the `key_columns` of its table. It is evaluated once
@@ -84,6 +85,7 @@ DECLARE
     old_counts jsonb;
     changed record;
     name text;
+    skipped_write jsonb;
     unused text;
 BEGIN
     IF NOT checks ?| '{cursor, effect}' OR NOT current_setting('track_counts')::boolean THEN
@@ -99,13 +101,18 @@ BEGIN
         SELECT array_agg(root_id), array_agg(member_id) INTO root_ids, member_ids FROM members;
     END IF;
     old_counts := CASE WHEN is_counted THEN muster.count_session_changes(member_ids) END;
-    unused := set_config('muster.row_hashes', '', true);
+    unused := set_config('muster.row_hashes', '', true) || set_config('muster.row_counts', '', true);
     no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     END IF;
     effect := jsonb_strip_nulls(jsonb_build_object(
         'counts', CASE WHEN is_counted THEN '{}'::jsonb END, 'rows', nullif(current_setting('muster.row_hashes'), '')));
+    IF current_setting('muster.row_counts') <> '' THEN
+        skipped_write := muster.describe_skipped_write(mutation_id, arguments[argument_offset + 1:],
+            string_to_array(current_setting('muster.row_counts'), ' ')::bigint[], (checks ->> 'call_ids')::bigint[]);
+        effect := effect || CASE WHEN skipped_write IS NULL THEN '{}' ELSE jsonb_build_object('skipped_write', skipped_write) END;
+    END IF;
     FOR changed IN SELECT * FROM muster.list_new_changes(old_counts, member_ids) WHERE is_counted LOOP
         name := muster.format_relation(coalesce(root_ids[array_position(member_ids, changed.id)], pg_partition_root(changed.id), changed.id));
         effect['counts'][name] := to_jsonb(ARRAY[

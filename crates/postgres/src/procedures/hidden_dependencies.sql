@@ -51,9 +51,7 @@ BEGIN
                     muster.list_column_origins(to_regclass(paired ->> 'table'), paired ->> 'name')
         JOIN pg_attribute ON attrelid = table_id AND attname = origin_name::name
         WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = table_id AND attnum = ANY (conkey) AND contype IN ('p', 'f'))
-          AND (muster.has_triggers(table_id, muster.get_events('{"action": "Update"}')) OR EXISTS (
-              SELECT FROM muster.mutations, jsonb_array_elements(statements) AS own
-              WHERE own -> 'updated' ? origin_name AND to_regclass(own ->> 'table') = table_id)));
+          AND muster.can_change_column(table_id, origin_name));
 END $$;
 
 -- The guards that the mutation's statements do not show, or NULL if it can have none:
@@ -85,22 +83,28 @@ BEGIN
                        WHERE provolatile <> 'i' AND pronargs > 0 AND NOT muster.is_native(routine))));
 END $$;
 
+-- Whether the keys prove that a rejected `statement` and `later_statement` have different targets in one table.
+CREATE OR REPLACE FUNCTION muster.has_other_key(statement jsonb, rejected_arguments text[], later_statement jsonb, arguments text[])
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF (later_statement -> 'table' = statement -> 'table' AND later_statement -> 'has_unknown_targets' = 'false' AND statement -> 'has_unknown_targets' = 'false') IS NOT TRUE THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (
+        -- Equal values of other types can have different texts.
+        SELECT FROM jsonb_each_text(muster.create_key(later_statement, arguments)) AS part
+        JOIN pg_attribute ON attrelid = to_regclass(statement ->> 'table') AND attname = part.key::name LEFT JOIN pg_collation AS c ON c.oid = attcollation
+        WHERE part.value <> muster.create_key(statement, rejected_arguments) ->> part.key AND collisdeterministic IS NOT FALSE
+          AND atttypid = ANY ('{smallint, integer, bigint, uuid, text, varchar, date}'::regtype[]));
+END $$;
+
 -- Whether a rejected `statement` concerns only another row of the one table that `mutation` names.
 CREATE OR REPLACE FUNCTION muster.is_other_row(statement jsonb, rejected_arguments text[], mutation_id bigint, arguments text[])
 RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
-    table_id oid := to_regclass(statement ->> 'table');
-    rejected_key jsonb := muster.create_key(statement, rejected_arguments);
 BEGIN
-    RETURN (statement -> 'has_unknown_targets' = 'false' AND NOT muster.has_triggers(table_id, muster.get_events(statement), true)
-        AND (SELECT bool_and((own -> 'table' = statement -> 'table' AND own -> 'has_unknown_targets' = 'false' AND own -> 'relation_count' = '1' AND EXISTS (
-                 -- Equal values of other types can have different texts.
-                 SELECT FROM jsonb_each_text(muster.create_key(own, arguments)) AS part
-                 JOIN pg_attribute ON attrelid = table_id AND attname = part.key::name LEFT JOIN pg_collation AS c ON c.oid = attcollation
-                 WHERE part.value <> rejected_key ->> part.key AND collisdeterministic IS NOT FALSE
-                   AND atttypid = ANY ('{smallint, integer, bigint, uuid, text, varchar, date}'::regtype[]))) IS TRUE)
-             FROM jsonb_array_elements(mutation.statements) AS own)) IS TRUE;
+    RETURN (NOT muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement), true)
+        AND (SELECT bool_and((later_statement -> 'relation_count' = '1' AND muster.has_other_key(statement, rejected_arguments, later_statement, arguments)) IS TRUE)
+             FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) AS later_statement)) IS TRUE;
 END $$;
 
 -- Whether `statement` can run a function of the application that writes. An unknown one can.
@@ -170,11 +174,11 @@ DECLARE
     seen_at_us bigint := CASE WHEN first_sequence = 0 THEN muster.find_seen_time(basis) END;
 BEGIN
     RETURN (
-        SELECT jsonb_agg(jsonb_build_object('mutation', mutation, 'arguments', arguments)) FROM (
-            SELECT mutation, arguments FROM muster.rejections
+        SELECT jsonb_agg(jsonb_build_object('code', code, 'mutation', mutation, 'arguments', arguments)) FROM (
+            SELECT code, mutation, arguments FROM muster.rejections
             WHERE (subject, device_id, stream_id) = (own_subject, device, stream) AND sequence >= first_sequence
             UNION ALL
-            SELECT mutation, arguments FROM muster.rejections
+            SELECT code, mutation, arguments FROM muster.rejections
             WHERE first_sequence = 0 AND (subject, device_id) = (own_subject, device) AND stream_id <> stream
               AND (muster.get_microseconds(muster.find_commit_time(xmin)) <= seen_at_us) IS NOT TRUE) AS rejections);
 END $$;

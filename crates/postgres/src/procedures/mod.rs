@@ -15,7 +15,7 @@ use muster_plan::{
 use self::call_forms::create_call_forms_sql;
 use self::description::{
     create_counted_select, create_key_count_sql, describe_role, describe_statement,
-    find_counted_source,
+    find_counted_source, list_skippable_columns,
 };
 pub use self::observers::{SolitaryMutation, list_solitary_mutations};
 use self::returned_keys::create_hashing_sql;
@@ -127,6 +127,8 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("read_tracing.sql")
         + include_str!("hidden_dependencies.sql")
         + include_str!("trigger_guards.sql")
+        + include_str!("constraint_guards.sql")
+        + include_str!("skipped_rows.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
         + include_str!("effects.sql")
@@ -219,6 +221,12 @@ fn create_mutation_function(
                      RAISE object_in_use USING MESSAGE = {message}, CONSTRAINT = 'muster_wait'; \
                  END IF;\n"
             );
+        }
+        if !list_skippable_columns(statement, &statement.create_outline(&plan.parameters))
+            .is_empty()
+        {
+            body += "PERFORM set_config('muster.row_counts', \
+                concat_ws(' ', nullif(current_setting('muster.row_counts', true), ''), muster_row_count), true);\n";
         }
         let prefix = (statement.rejection_code.as_ref())
             .map(|code| format!("muster.format_code({}) || ", quote_literal(code)))

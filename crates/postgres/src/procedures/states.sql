@@ -8,6 +8,8 @@
 --   is_outdated           it must run dynamically
 --   has_role              present if it has a policy role
 --   hidden_guards         the result of muster.describe_hidden_guards
+--   has_constraint_guard  absent without muster.list_constraint_guards, and otherwise whether one is active
+--   may_follow_skip       present if a deployed statement can skip a row (skipped_rows.sql)
 --   effect_scope          the result of muster.describe_effect_scope
 --   name_version          the result of muster.read_name_version for `words` and `has_application_calls`
 -- muster.read_transaction_state combines those of a transaction's calls, so it must know each member.
@@ -98,6 +100,8 @@ BEGIN
         'constraint_modes_sql', CASE WHEN NOT commits_alone THEN muster.format_constraint_modes(mutation.statements, is_exclusive) END,
         'hidden_guards', CASE WHEN change IS NULL AND (is_exclusive OR mutation.statements @? '$[*].paired_columns[*]')
             THEN muster.describe_hidden_guards(mutation_id) END,
+        'has_constraint_guard', CASE WHEN change IS NULL THEN (SELECT bool_or(is_active) FROM muster.list_constraint_guards(mutation_id)) END,
+        'may_follow_skip', nullif(muster.has_skipping_statement(), false),
         'words', words::text, 'has_application_calls', has_application_calls,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;

@@ -91,6 +91,8 @@ BEGIN
                 'trigger_arguments', (
                     SELECT jsonb_agg(number::integer + call_offset ORDER BY call_number, number)
                     FROM calls JOIN states USING (call_id), jsonb_array_elements(state #> '{hidden_guards,trigger_arguments}') AS number))), '{}'),
+            'has_constraint_guard', nullif(bool_or(state ? 'has_constraint_guard'), false),
+            'may_follow_skip', nullif(bool_or(state ? 'may_follow_skip'), false),
             'effect_scope', CASE
                 WHEN bool_or(state -> 'effect_scope' ? 'counts_every_table') THEN '{"counts_every_table": true}'
                 WHEN bool_or(state ? 'effect_scope') THEN jsonb_build_object(
