@@ -9,7 +9,7 @@ and "I" is a model. "By reading" means that a model inferred the statement from 
 
 | Area | Pages |
 |---|---|
-| Figures | [Baseline](baseline.md), [roofline](roofline.md), [the storm at full scale](full-scale.md), [the same on 0.4.0](scale-0.4.0.md), [version 0.1.0](first-release-figures.md), [the cost of the correctness fixes](cost-of-correctness-fixes.md) |
+| Figures | [Baseline](baseline.md), [roofline](roofline.md), [the storm at full scale](full-scale.md), [the same on 0.4.0](scale-0.4.0.md), [the benchmarks of 0.4.0](release-benchmarks-0.4.0.md), [version 0.1.0](first-release-figures.md), [the cost of the correctness fixes](cost-of-correctness-fixes.md) |
 | SQL | [Compiler](catalog.md), [values](values.md), [JSON](exact-json.md), [collations](collations.md), [query forms](query-forms.md), [re-executed queries](reexecution.md), [mutation forms](mutation-forms.md), [the values of pending writes](pending-values.md), [access](access.md), [declared access](declared-access.md) |
 | What a device shows | [Overlay](overlay.md), [retaining rows](overlay-retention.md), [conflicting promises](overlay-conflicts.md), [holds](holds.md), [random sweeps](overlay-sweeps.md), [refilling a window](window-refill.md), [one path for all queries](query-sources.md), [the status of a result](freshness.md), [its time](result-times.md), [screens offline](offline-screens.md) |
 | The device | [Store and state machine](device-sync.md), [full disks and erasure](device-storage-safety.md), [a damaged schema](schema-copy.md), [encryption](store-encryption.md), [CPU and memory](device-cpu.md), [work per change](device-work.md), [web SDK](web-sdk.md), [Kotlin SDK](kotlin-sdk.md), [Node.js SDK](node-sdk.md), [React Native, Swift and Android](mobile-sdks.md) |

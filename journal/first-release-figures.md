@@ -18,7 +18,7 @@ quarter of the load: 76 million rows and 10,000 devices. Shards share nothing du
 | T7 | A device with the 2 GB share and 500 pending writes | write to screen p99 16 ms plus an fsync; first list 300 ms; 150 MB | 2 ms; 50 ms; 50 MB | See [large sets](#one-device) | met; during the first download, write to screen **missed in one run of three** |
 | T8 | First sync of that share | lists in 1 s; 200,000 rows/s | 80% of a bulk insert | See [large sets](#one-device) | met; the goal is missed in two runs of three |
 | T9 | Bytes per reconnect | 4 kB unchanged; else 2x the compressed changes | 1 kB; 1.2x | Unchanged: see [large sets](../docs/large-sets.md#measurements). 1.27x and 1.35x in two small storms; 125 kB in T1 | met; **missed** for large sets on a node that has lost its disk |
-| T10 | Node CPU per device against Zero | 20x less | 100x | 32x for a new device and 147x for a reconnect ([performance](../docs/performance.md#against-zero)) | met; the goal only for a reconnect |
+| T10 | Node CPU per device against Zero | 20x less | 100x | 32x for a new device and 147x for a reconnect ([performance](release-benchmarks-0.4.0.md#version-010-against-zero)) | met; the goal only for a reconnect |
 | T11 | Devices settled per second at lists p99 2 s, from 1 to 8 shards | 80% of linear | 95%; 100,000 connections on a node | 45/s on one small shard and 288/s on eight: 80% ([below](#shards)). The connections were not measured | at the threshold |
 
 ![Percentiles of T1](../docs/images/storm-full.svg)

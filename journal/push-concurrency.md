@@ -78,7 +78,7 @@ by estimate a p99 of 4 s needs less than 70. The prototype, without any of those
 
 ## The result
 
-[The manual](../docs/performance.md#a-storm-on-one-machine) has the checked runs of bef79f15, all of which miss their targets. Before this limit, S1's p99 was 0.97, 2.32 and 2.08 s, with 47, 52 and 54 s of database CPU.
+[Another page](release-benchmarks-0.4.0.md#development-builds-of-040) has the checked runs of bef79f15, all of which miss their targets. Before this limit, S1's p99 was 0.97, 2.32 and 2.08 s, with 47, 52 and 54 s of database CPU.
 The best run above, 0.58 s, was not repeated: the host of the checked runs withheld 43 to 61 CPU seconds from each of S1's. The first limit was also lowered from 2 to 1.5 after that run, and that was not timed by itself.
 
 - **A distant standby.** In four of five runs, connected devices recovered a stale or lost connection 2 to 10 s after the writers had stopped, within 0.3 s where that was printed. In one, two nodes logged that they were

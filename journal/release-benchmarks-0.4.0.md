@@ -1,0 +1,107 @@
+# The benchmarks of release 0.4.0
+
+Each series ran on a fresh 32-core AMD EPYC virtual machine that ran nothing else, with PostgreSQL 15 and the `release` profile. Two versions ran alternately, the older one first.
+[The manual](../docs/performance.md) has the commands. "Withheld" is the CPU time for which the machine waited for its host, over all workloads of one round. Times are invalid if the
+devices use over 70% of their cores. Unless stated, a run exited with 0 and had 0 violations.
+
+## A series without figures
+
+0.3.0 (677f648b) and ea1082bc ran the three `peer_*` workloads three times each. All 18 runs exited with 0. My script for printing their reports failed, because I had not tried it on a
+real report, so their figures are lost. That cost 19 minutes.
+
+## The peer workloads against 0.3.0
+
+0.4.0 is 3a69618b. Withheld: 6, 15 and 10 s for 0.3.0; 38, 19 and 121 s for 0.4.0, whose rounds were three times as long, as they included the storms below.
+
+| Workload | Figure | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| `peer_cold` | p50, ms | 1305, 764, 828 | 802, 734, 965 |
+| | p99, ms | 1947, 1139, 1200 | 1349, 1081, 1433 |
+| | Node CPU per device, ms | 4.61, 3.13, 3.31 | 3.32, 3.07, 3.69 |
+| | Database CPU, s | 5.28, 3.67, 3.90 | 3.75, 3.14, 4.17 |
+| | Node memory, MB | 271, 272, 273 | 273, 278, 279 |
+| | Devices' cores, % | 77, 54, 55 | 63, 60, 59 |
+| `peer_reconnect` | p50, ms | 197, 207, 185 | 167, 195, 201 |
+| | p99, ms | 326, 310, 285 | 279, 271, 339 |
+| | Node CPU per device, ms | 0.98, 0.93, 0.92 | 0.95, 0.89, 1.10 |
+| | Database CPU, s | 0.20, 0.15, 0.20 | 0.16, 0.15, 0.10 |
+| | Node memory, MB | 282, 280, 278 | 287, 291, 290 |
+| | Devices' cores, % | 71, 55, 70 | 61, 66, 58 |
+| `peer_push` | Mutations/s | 38708, 44285, 43940 | 35860, 34133, 32799 |
+| | p50, ms | 862, 678, 720 | 876, 900, 911 |
+| | p99, ms | 1292, 1127, 1137 | 1389, 1463, 1523 |
+| | Node CPU per device, ms | 19.5, 16.2, 16.3 | 14.1, 14.1, 18.4 |
+| | Database CPU, s | 4.46, 3.77, 3.84 | 4.57, 4.75, 5.07 |
+| | Node memory, MB | 125, 123, 120 | 127, 122, 127 |
+| | Devices' cores, % | 9, 9, 9 | 7, 7, 8 |
+
+A single run had suggested a loss in `peer_reconnect`, 1.04 against 0.86 ms. These runs do not show one. The node's memory is 2 to 4% larger.
+
+### The loss in `peer_push`
+
+The ranges do not overlap, and the median is 22% lower. The database used 81 to 86% of its 4 cores in both versions, so it is the limit, and its CPU per write rose from 77 to 95 us.
+
+**Wrong guess:** that the first windows of [the limit on concurrent pushes](push-concurrency.md) cause the loss. That would leave the database's cores idle, and they are as busy as before.
+
+## Failures and 12 nodes
+
+S1 on 3a69618b, with the seeds 1, 2 and 3, in the rounds above. The third round's host withheld the most. The killed process stayed down for 5 s.
+
+| Figure | 12 nodes | The relaying node is killed at 3 s | The primary is killed at 3 s |
+|---|---|---|---|
+| Lists p50, ms | 1514, 601, 1157 | 519, 473, 1022 | 909, 654, 1556 |
+| Lists p99, ms | 5051, 1600, 3838 | 1547, 1285, 2470 | 5028, 4286, 5393 |
+| Lists maximum, ms | 5439, 2012, 4258 | 1777, 1458, 2708 | 6336, 4658, 5804 |
+| Devices that recovered | | 1031, 1035, 936 | |
+| Their p50, ms | | 905, 789, 1112 | |
+| Their p99, ms | | 1173, 906, 1232 | |
+| Freshness p99, ms | 2400, 695, 2244 | 1117, 814, 1982 | 2725, 2511, 3615 |
+| Mutations/s | 12768, 16505, 14836 | 17751, 17451, 15031 | 11461, 11705, 10802 |
+| Node CPU per device, ms | 30.5, 27.5, 30.6 | 20.6, 19.8, 23.2 | 19.6, 19.4, 21.0 |
+| Database CPU, s | 58.6, 48.7, 56.0 | 53.4, 48.3, 61.5 | 65.6, 64.1, 70.5 |
+| The largest node, MB | 1080, 1128, 1009 | 2920, 2543, 2592 | 2486, 2571, 2588 |
+| Devices' cores, % | 62, 58, 66 | 47, 45, 54 | 54, 51, 56 |
+
+The devices' share is a mean over 9 to 11 s, which includes seconds without arrivals. [An earlier failover](failure-at-peak.md#a-failover) took 10.1 s, in one run of another build, so the cause of the
+difference is unknown. S1 with 3 nodes did not run in this series, so its ratio to 12 nodes compares two machines.
+
+## Earlier figures
+
+### Development builds of 0.4.0
+
+S1 on bef79f15, alternately with 0.3.0:
+
+| | 0.3.0 | 0.4.0 (bef79f15) |
+|---|---|---|
+| Lists settled, p50 | 1.68, 2.76, 1.89 s | 0.73, 0.67, 0.55 s |
+| Lists settled, p99 | 10.7, 13.0, 10.3 s | **1.62, 1.08**, 0.87 s |
+| Freshness, p99 | 1.81, 2.24, 1.95 s | 0.51, 0.45, 0.47 s |
+| Node CPU per device | 31, 33, 36 ms | 20, 19, 19 ms |
+| Database CPU | 82, 89, 114 s | 49, 47, 46 s |
+
+The host withheld 41 to 247 s from each run, and two runs of 0.3.0 were invalid. The manual's figures for a distant standby, for undeclared transactions and for skew are from that commit too, and those for
+[empty nodes](failure-at-peak.md#empty-nodes) from 4a17913d. [Another page](scale-0.4.0.md) has the runs on separate machines. The peer workloads ran once each:
+
+| Workload | Figure | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| `peer_cold` | Server CPU and memory per device; p99 | 3.5 ms; 272 kB; 1.35 s | 3.3 ms; 283 kB; 1.29 s |
+| `peer_reconnect` | Server CPU per device; p99 | 0.86 ms; 0.29 s, with the clients above 70% CPU | 1.04 ms; 0.37 s |
+| `peer_push` | Mutations/s | No result within 100 s | 38,100 |
+
+[The figures of 0.2.0 and 0.3.0](full-scale.md#figures-that-040-has-not-repeated) have the cases that 0.4.0 has not repeated.
+
+### Version 0.1.0 against Zero
+
+Zero 1.11.3 and version 0.1.0 of Muster (`dist` profile) ran alternately, three times each, on one 32-core AMD EPYC virtual machine. The
+server had 4 cores, PostgreSQL 4 and the clients 14, with other work on the remaining 10. Zero had PostgreSQL 17, no TLS, no standby, and a
+protocol-level client with its store in memory. Muster had PostgreSQL 15, TLS, a synchronous standby and SQLite stores. Every result was compared
+with SQL. A cell is the median and the range.
+
+| Workload | Figure | Muster | Zero | Ratio |
+|---|---|---|---|---|
+| `peer_cold`: 1,000 new devices at once | Server CPU per device | 2.6 ms (2.6 to 2.8) | 85 ms (82 to 92) | 32x |
+| | p99 | 1.29 s (1.19 to 1.41) | 22.0 s (21.5 to 23.8) | 17x |
+| | Server memory | 0.27 GB | 7.2 GiB | |
+| `peer_reconnect`: 1,000 devices reconnect at once | Server CPU per device | 0.66 ms (0.64 to 0.70) | 97 ms (95 to 97) | 147x |
+| | p99 | 0.32 s (0.32 to 0.35) | 25.3 s (23.9 to 26.1) | 78x |
+| `peer_push`: 500 writes per device, with 100 devices for Muster and 10, its best case, for Zero | Mutations/s | 51,200 (48,500 to 52,800) | 775 (712 to 843) | 66x |
