@@ -145,5 +145,8 @@ With `-- rows: any`, the stale edit was applied without a row, and the next one 
 | Use the device's list of dependencies | It drops a write that is confirmed, so a backlog in two pushes loses it. |
 | Record an observed skip, and treat it as a rejection that the device does not see | Chosen. `write_effects` already has a row for each such write, so it needs no migration. |
 
+Any incremented or compared column first counted as a version. An existing test then had a valid deletion rejected, in an application whose totals and
+maximums skip rows routinely. A version now needs a constant step or an equality, so `SET revision = :new WHERE revision < :new` can still overwrite.
+
 A count shows no skip if the statement names no number of rows, or if a `CASE` has the guard (`unobserved_skip_overwrites.py`). `ON CONFLICT DO NOTHING` is
 left out on purpose: an application that ensures a row before each edit would have its second edit rejected for meeting its first.

@@ -233,8 +233,8 @@ fn list_mixed_arguments(
     numbers
 }
 
-/// The columns that can be versions of the rows which `statement` may skip without a rejection: those that
-/// it increments, or compares and assigns. If it names its rows, a trigger may assign any that it compares.
+/// The columns that can be versions of the rows which `statement` may skip without a rejection: those to which it
+/// adds a constant, or that it equates with an argument and assigns. If it names its rows, a trigger may assign any that it compares.
 pub(super) fn list_skippable_columns<'a>(
     statement: &Statement,
     outline: &'a StatementOutline,
@@ -249,9 +249,31 @@ pub(super) fn list_skippable_columns<'a>(
     };
     let names_rows = statement.has_key() || statement.element_source.is_some();
     let is_key = |name: &Name| table.key.iter().any(|&index| table.columns[index].name == *name);
-    let compared = (target.compared_columns.iter().chain(&target.indirect_columns))
-        .filter(|name| outline.updated_columns.contains(name) || names_rows && !is_key(name));
-    let columns = compared.chain(&outline.incremented_columns);
+    let is_equated = |name: &Name| {
+        outline.comparisons.iter().any(|comparison| {
+            comparison.result_if_different == Some(false)
+                && comparison.operands.iter().any(|operand| operand.name == *name)
+        }) || target.joined_columns.contains(name)
+    };
+    let is_constant = |expr: &Expr| {
+        !expr.contains(|operand| matches!(operand, Expr::Column(_) | Expr::Parameter(_)))
+    };
+    let is_step = |expr: &Expr| {
+        matches!(expr, Expr::Call { function: Function::Add | Function::Subtract, arguments, .. }
+            if arguments.iter().any(is_constant))
+    };
+    let has_step = |name: &&Name| {
+        let mut assignments = statement.iter_branches().flat_map(|branch| &branch.assignments);
+        assignments
+            .any(|(index, expr)| table.columns[*index].name == **name && expr.contains(is_step))
+    };
+    let compared = (target.compared_columns.iter().chain(&target.indirect_columns)).filter(
+        |name| match outline.updated_columns.contains(name) {
+            true => is_equated(name),
+            false => names_rows && !is_key(name),
+        },
+    );
+    let columns = compared.chain(outline.updated_columns.iter().filter(has_step));
     columns.filter(|_| !outline.updated_columns.is_empty()).collect()
 }
 
