@@ -89,10 +89,20 @@ impl<'a> Overlay<'a> {
         self.writes_by_key.contains_key(key)
     }
 
+    /// A pending row can come from a copy that lacks `job_id`. That value is then the committed one.
+    fn get_job_id<'r>(&'r self, row: &'r Row) -> &'r str {
+        let find_committed = || {
+            let key = get_row_key(row);
+            let is_unknown = self.shown.unknown_values.contains(&(key.clone(), "job_id".into()));
+            self.committed.get(&(key, "job_id")).filter(|_| is_unknown)?[0].as_str()
+        };
+        let is_null = row.get("job_id").is_some_and(Value::is_null);
+        is_null.then(find_committed).flatten().unwrap_or_else(|| get_text(row, "job_id"))
+    }
+
     /// The writes to `row`, and to its job if the query follows the technician's open jobs.
     fn list_writes(&self, row: &Row) -> impl Iterator<Item = &'a Write> + Clone {
-        let job_id =
-            Some(get_text(row, "job_id")).filter(|_| self.query.starts_with("my_open_job_"));
+        let job_id = Some(self.get_job_id(row)).filter(|_| self.query.starts_with("my_open_job_"));
         let lists = [
             self.writes_by_key.get(get_row_key(row).as_str()),
             job_id.and_then(|job_id| self.writes_by_key.get(job_id)),

@@ -218,6 +218,30 @@ fn retained_row_keeps_the_prediction_of_an_accepted_write_only_as_a_prediction()
     }
 }
 
+/// A pending start keeps note n, whose newest copy lacks `job_id`.
+#[test]
+fn retained_row_may_lack_its_job_only_if_that_is_marked_as_unknown() {
+    const QUERY: &str = "my_open_job_notes";
+    let create_note = |job_id: Value| json!([{"id": "n", "job_id": job_id}]);
+    for (columns, expected) in [(json!(["job_id"]), vec![]), (json!([]), vec![Promise::Membership])]
+    {
+        let notes = [(json!("a"), json!([])), (Value::Null, columns)].map(|(job_id, columns)| {
+            let members = json!({"query": QUERY, "rows": create_note(job_id),
+                "pending_rows": [{"index": 0, "unknown_columns": columns}]});
+            set_members(create_result("stale", 0, &[]), members)
+        });
+        let entries = [create_write(1, "start_job", json!({"job_id": "a"})), notes];
+        let violations = list_early_violations(&[SEEDED], entries.concat(), |oracle| {
+            oracle.devices[0].query_indexes.insert(QUERY.into(), 1);
+            let mut timeline = create_timeline(&[&[], &[]]);
+            timeline.versions[0].rows = normalize_rows(&create_note(json!("a")));
+            oracle.timelines.push(timeline);
+            oracle.database.final_results.push(Vec::new());
+        });
+        assert_eq!(violations, expected);
+    }
+}
+
 /// A claim of job d is accepted, the office holds the job, and the device's start is rejected.
 #[test]
 fn admitted_row_with_newer_values_may_lack_only_those_that_it_marks_as_unknown() {
