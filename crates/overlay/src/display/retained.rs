@@ -317,8 +317,11 @@ impl Display {
             overflow.chain(&self.moved_up_keys).map(|key| key.to_vec()).collect();
         overflow.sort_unstable();
         overflow.dedup();
+        // The rows do not reflect the rejections since the last result, such as those of the test for holds.
+        let new_rejections = self.changes.rollbacks.iter().flat_map(|item| &item.mutations);
+        let reflected_id = new_rejections.map(|mutation| mutation.id - 1).min();
         RetainedRows {
-            rejected_id: log.get_last_rejected_id(),
+            rejected_id: reflected_id.unwrap_or(log.get_last_rejected_id()),
             roots,
             overflow,
             refill: None,
