@@ -98,7 +98,7 @@ END $$;
 -- for the write's own arguments, whose serialization failure is raised so that the node repeats the write. `table_ids` are the application's tables.
 CREATE OR REPLACE FUNCTION muster.run_guard_trial(
     mutation_id bigint, own_arguments text[], table_ids oid[], number integer, substitute text, type_name text,
-    OUT written_values jsonb, OUT counts jsonb, OUT updated_prefixes text[], OUT is_invalid boolean)
+    OUT written_values jsonb, OUT counts jsonb, OUT updated_prefixes text[], OUT is_invalid boolean, OUT has_serialization_failure boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
@@ -137,6 +137,7 @@ WHEN OTHERS OR assert_failure THEN
     ELSIF SQLSTATE = '40001' THEN
         -- A guard can raise this code too, but only a conflict with another transaction recurs with the write's own arguments.
         PERFORM muster.run_guard_trial(mutation_id, own_arguments, table_ids, NULL, NULL, NULL);
+        has_serialization_failure := true;
     END IF;
     written_values := NULL;
     is_invalid := is_invalid OR failed_constraint <> '' AND muster.is_refused_by_value(statements, arguments, failed_table, failed_constraint);
@@ -205,6 +206,10 @@ BEGIN
     FOR round IN 1 .. 2 LOOP
         FOREACH substitute IN ARRAY substitutes LOOP
             attempt := muster.run_guard_trial(mutation_id, arguments, table_ids, number, substitute, type_name);
+            -- The conflicting transaction may have ended meanwhile, whereas a guard refuses `substitute` again.
+            IF attempt.has_serialization_failure THEN
+                attempt := muster.run_guard_trial(mutation_id, arguments, table_ids, number, substitute, type_name);
+            END IF;
             CONTINUE WHEN attempt.is_invalid;
             IF attempt.written_values IS NULL OR muster.list_differences(original.written_values, attempt.written_values) && other_names
                 OR EXISTS (SELECT FROM jsonb_each(original.counts) WHERE value > coalesce(attempt.counts -> key, '0'))
