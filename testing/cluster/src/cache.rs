@@ -50,6 +50,17 @@ pub fn try_lock_file(path: &Path) -> Result<Option<File>> {
     Ok(file.try_lock().is_ok().then_some(file))
 }
 
+/// A locked file that is unlocked on drop.
+#[derive(Debug)]
+pub(crate) struct FileLock(pub(crate) File);
+
+impl Drop for FileLock {
+    /// Closing the file is not enough: a child that another thread forks shares the lock until its exec.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 /// A directory in a cache.
 ///
 /// Invariant: the directory is complete, because it gets its name by a rename, and it is not
@@ -57,14 +68,7 @@ pub fn try_lock_file(path: &Path) -> Result<Option<File>> {
 #[derive(Debug)]
 pub(crate) struct CacheEntry {
     pub(crate) path: PathBuf,
-    usage_lock: File,
-}
-
-impl Drop for CacheEntry {
-    /// Closing the file is not enough: a child that another thread forks shares the lock until its exec.
-    fn drop(&mut self) {
-        let _ = self.usage_lock.unlock();
-    }
+    _usage_lock: FileLock,
 }
 
 impl CacheEntry {
@@ -88,7 +92,7 @@ impl CacheEntry {
             fs::rename(&partial_path, &path)
                 .with_action(|| format!("create {}", path.display()))?;
         }
-        Ok(Self { path, usage_lock })
+        Ok(Self { path, _usage_lock: FileLock(usage_lock) })
     }
 
     /// Removes the entry, unless another value holds its lock.
@@ -170,7 +174,7 @@ mod tests {
         // The duplicates stand for those of a forked child.
         let _duplicates = ["reused", "old", "reused"].map(|key| {
             let entry = CacheEntry::open(cache.path(), key, build_entry).unwrap();
-            entry.usage_lock.try_clone().unwrap()
+            entry._usage_lock.0.try_clone().unwrap()
         });
         evict_entries(cache.path(), 150).unwrap();
         let exists = ["in_use", "reused", "old"].map(|key| cache.path().join(key).exists());

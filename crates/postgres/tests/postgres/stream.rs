@@ -31,11 +31,10 @@ async fn heartbeats_repeat_only_this_nodes_highest_barrier() {
     node.database.request_barrier(5);
     let mut repeat_count = 0;
     while repeat_count < 3 {
-        // The xid 0 is no commit. It reports activity while a heartbeat is late.
-        if let StreamEvent::Transaction(transaction) = node.receive_event().await
-            && transaction.xid != 0
-        {
-            assert!(matches!(transaction.barrier, Some(1 | 7)), "{transaction:?}");
+        if let StreamEvent::Transaction(transaction) = node.receive_event().await {
+            // The xid 0 is no commit. It reports activity while a heartbeat is late.
+            let event = (transaction.xid, transaction.barrier);
+            assert!(matches!(event, (0, None) | (1.., Some(1 | 7))), "{transaction:?}");
             repeat_count += usize::from(transaction.barrier == Some(7));
         }
     }

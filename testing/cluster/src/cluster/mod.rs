@@ -9,7 +9,7 @@ mod progress;
 mod rejoin;
 mod settings;
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub use member::{Member, MemberOptions};
 pub use settings::get_memory_size;
 
 use crate::account::DatabaseDirectory;
-use crate::cache::try_lock_file;
+use crate::cache::{FileLock, try_lock_file};
 use crate::command::wait_until;
 use crate::directory::{TemporaryDirectory, copy_directory, remove_directory};
 use crate::error::{Error, IoContext, Result};
@@ -106,7 +106,7 @@ pub struct DatabaseCluster {
     major_version: u32,
     _ports: Vec<PortReservation>,
     directory: DatabaseDirectory,
-    _lock: File,
+    _lock: FileLock,
     _temporary_directory: Option<TemporaryDirectory>,
 }
 
@@ -197,7 +197,7 @@ impl DatabaseCluster {
             major_version: installation.get_major_version(),
             _ports: ports,
             directory,
-            _lock: lock,
+            _lock: FileLock(lock),
             _temporary_directory: temporary_directory,
         };
         cluster.wait_until_healthy(START_TIMEOUT)?;
