@@ -147,6 +147,7 @@ With `-- rows: any`, the stale edit was applied without a row, and the next one 
 
 Any incremented or compared column first counted as a version. An existing test then had a valid deletion rejected, in an application whose totals and
 maximums skip rows routinely. A version now needs a constant step or an equality, so `SET revision = :new WHERE revision < :new` can still overwrite.
+`application_write_cases.py` then failed for `SET quantity = quantity + 1 WHERE quantity > :amount`, so a bound that chooses the rows makes no version either.
 
 A count shows no skip if the statement names no number of rows, or if a `CASE` has the guard (`unobserved_skip_overwrites.py`). `ON CONFLICT DO NOTHING` is
 left out on purpose: an application that ensures a row before each edit would have its second edit rejected for meeting its first.

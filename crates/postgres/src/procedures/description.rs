@@ -273,7 +273,10 @@ pub(super) fn list_skippable_columns<'a>(
             false => names_rows && !is_key(name),
         },
     );
-    let columns = compared.chain(outline.updated_columns.iter().filter(has_step));
+    // `WHERE quantity > :minimum` chooses the rows of a statement that names none.
+    let is_threshold = |name: &Name| !names_rows && target.compared_columns.contains(name);
+    let stepped = outline.updated_columns.iter().filter(has_step);
+    let columns = compared.chain(stepped.filter(|name| !is_threshold(name)));
     columns.filter(|_| !outline.updated_columns.is_empty()).collect()
 }
 
