@@ -98,7 +98,9 @@ with a judge that accepted each flicker that had a twin.
 | 107,000,000 | 200,000 | 1 | With [the changes for speed](device-work.md). A reopened window forgets a spare row that had moved up. [The fix](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
 | 110,000,000 | 200,000 | 0 | With that fix |
 | 111,000,000 | 200,000 | 0 | The same build |
-| 112,000,000 | 200,000 | 1 | A reopened window cuts a written row whose rank a newer list gives. The earlier build fails this seed too. It is [open](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
+| 112,000,000 | 200,000 | 1 | A reopened window cuts a written row whose rank a newer list gives. The earlier build fails this seed too. [The fix](bugs/rare-histories-lose-or-keep-a-row.md#with-holds) |
+| 120,000,000 | 200,000 | 0 | With that fix |
+| 121,000,000 | 200,000 | 0 | With the fix of [temporary rows](bugs/row-with-generated-key-shown-twice.md#a-newer-list-disproved-the-temporary-row), and without 9687c2c8 |
 
 **Wrong guess.** That the retention of a row which a write "may make match" could go. Without it, six scripts and 3 of 2,000
 histories flicker at a rollback, and a row leaves when a catalog adds a subquery. Neither step can be held. At a checkpoint it

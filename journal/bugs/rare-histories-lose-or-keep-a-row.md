@@ -126,7 +126,8 @@ These seeds failed later. The first five pass since a held query [rolls back on 
 **Cost of the last fix.** A write that adds such a row stores all their keys again. A predicted `now()` and an insert's own unknown default do not count, so
 a backlog of plain inserts stores nothing. No time was measured.
 
-The last three sweeps had one failure in 600,000 histories. Those before them had 0.5 to 2 in 100,000, so two clean sweeps do not show that no cause is left.
+The two sweeps after that fix had no failure in 400,000 histories, and the three before it had one in 600,000. That does not show that no cause is left. Meanwhile, tests with real processes found
+two more that these histories cannot reach: they have no [generated keys](row-with-generated-key-shown-twice.md#a-newer-list-disproved-the-temporary-row) and no new versions of a query.
 
 ## A result that never ended
 
