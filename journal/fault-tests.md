@@ -377,3 +377,64 @@ A slow link delays changes for as long as it lasts, and a slow relay does so on 
 The second run of the slow relay reported one ghost. A task's job had been reassigned, and the task stayed for a pending write to that job. The device
 then completed the task, and the first write was rejected. The task rightly stayed for its own write. The checker had forgotten where it was last a
 member, because a result in between needed no other position.
+
+## The matrix before version 0.4.0
+
+72 workloads ran once each on ea1082bc, in a release build on PostgreSQL 15. All passed, with 1,251,593 results checked. They had 6 cores, which the promise check's checker shared for 7 minutes, on a machine with
+load averages of 49 to 346. The first 16 ran two or three at a time, the bulk workloads alone, and the others two at a time, which kept those cores about 80% busy.
+
+Seven ran on the shared disk: `key_move`, `partition_panic`, `set_tracker_panic`, and the primary's `kill`, `partition`, `pause` and `restore_old_disk`. Starting three database servers there took
+up to 156 s, so the others kept their data on tmpfs. No fault of the matrix loses unsynced writes, but their times lack every fsync.
+
+`overload.toml` was not part of this run. After its failure on 33f35235, it passed once on 4f40d61c on the idle machine, with no violation and a p99 of 15.7 s.
+The matrix precedes the fixes below. `bugs/untraced-failures.md` has two doubts about its times.
+
+## The whole promise check before version 0.4.0
+
+Each run had seed 1, 24 devices and a development build.
+
+| Build | Cores and storage | Result |
+|---|---|---|
+| ea1082bc | 3 that others shared, at a load average of 200; a saturated disk | Failed before its check: a device with 437 pending writes answered after 61.3 s, and the limit is 60 s. 19 of the other 23 had waits of over 8 s, several of them with no backlog, so the machine is the likely cause |
+| ea1082bc | 6, tmpfs | Failed with five violations among 93,997 results and 17,446 writes. Both causes are below |
+| Shortly before 5f888e41, with both fixes and the checker of ea1082bc | 6, tmpfs | Passed, with 106,962 results, 18,307 writes, 48 faults and all 13 scenarios, in 12 minutes. The timing differs in each run, so the two reproducers are the evidence for the fixes |
+
+### A rejected value stayed in a row
+
+A device started a job, put it on hold, and the office reassigned it. After the start was rejected, the row stayed for the hold, and kept the start's `started_at` for 3.7 s.
+
+The checkpoint with the rejection also brought a new version of the query. The test for holds had already logged the rejection, and no result had applied it yet. The rows that passed to the new version
+were marked as reflecting every logged rejection, so it never rolled them back. They are now marked with the last rejection that their result has applied. The value shows only if the list is newer than the
+rejected write's image, which is why one row of 74 was wrong. The test is `new_query_version_keeps_rejected_value.py`.
+
+**Wrong guesses:** a restart, a deleted confirmed file, a list that loads after the write, used-up spare rows, and a later write that stores the row. 76 scripted histories with these were right.
+The list of faults had the clue: this is the query that the run's deployment changes.
+
+### Valid edits were rejected
+
+Three of about 1,000 edits that followed a pending write of their note and a rejection were `dependency_rejected`. The oracle's trigger sees their arguments, so they ran trials.
+
+A trial that ends with a serialization failure is followed by one with the write's own arguments, since a guard can raise that code too. If the conflicting transaction has ended in between, that one succeeds,
+and the failure counted as a guard. The first trial is now repeated once, and only a second failure counts. The run kept no database log, so the cause comes from a script with a similar trigger:
+
+| Script | Edits | Rejected | Repeated trials |
+|---|---:|---:|---|
+| One device | 120 | 0 | |
+| 12 devices | 720 | 2 | |
+| 12 devices, with the repetition, three runs | 2,160 | 0 | 13, which all succeeded |
+
+Two such conflicts in a row still reject the write. The test is `transient_conflict_in_trial_rejects_write.py`.
+
+**Wrong guess:** that the trigger's WAL position looked like a comparison. It only grows, so the last trial exempts it.
+
+## Four earlier observations
+
+| Observation | Cause | State |
+|---|---|---|
+| Four lists were `current` at an age of 7 s, on a starved device host | Only the client's task ended that status | A Rust `Subscription` now also ends it when it is read. The simulator reads events, which are still late while that task gets no CPU, so the same run would fail again |
+| A needless `dependency_rejected` after a key's move | The new shard has no time for a position of the old one, so every earlier rejection counts as unknown, and every row as unseen. No failover is needed. The outside check found a second cause, so which one the original run had is unknown | Open: `key_move_rejects_write_after_reported_rejection.py`. Copying the times would not suffice, since the moved rows have the copy's commit time |
+| A node on a healthy relay keeps its devices on a slow link | It has no evidence (`slow-failures.md`) | Open: `relay_subscriber_ignores_slow_database_link.py` |
+| New sessions escape the push limit | Their first transaction outlasts the limit's timeout. With the 400 ms each that `failure-at-peak.md` suggests, a model admits more than the limit's own test allows. That it caused the failover's delay is still inferred | Open: `transactions_of_new_sessions_stay_within_the_limit` |
+
+A reader that has seen a result expire needs an event if a heartbeat then renews it, or the mobile SDKs would keep `stale`. An empty notification would have been the smallest change, but
+programs index its first change. The client repeats the result instead.
