@@ -21,3 +21,7 @@ Load hides a script that acts before a node has polled, because it slows the scr
 a build whose maintenance rounds were 4 s apart. None failed.
 
 Each deliberate fault of the fleet's suite ran six times, three of them with pauses. The fewest violations were 4, of `skip-hold`, which is one per device in every run.
+
+The quick promise check failed 2 of 41 runs, both among the 22 with pauses. One is in the table. In the other, a list that got a new version with a
+rejection still showed the rejected write's `started_at`. That is the symptom of `new_query_version_keeps_rejected_value.py`, in the query that the check
+redeploys. I first suspected the write's `coalesce`, and 24 histories without a deployment did not reproduce it. After that fix, 32 of 32 runs passed, 18 of them with pauses.
