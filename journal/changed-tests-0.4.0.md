@@ -114,3 +114,24 @@ issues had been removed although they were still true, and both are back.
 | The simulation summarizes transactions only before it is healed | A new fault. After healing, no list may wait for a lock, which a list that is fetched again would |
 | `shard_scaling.toml` reconnects in 15 s instead of 40, with two device hosts | A harder load. Its figures cannot be compared with earlier ones |
 | `trigger_dependency_overwrites.py`, `application_overload_cases.py`, `mutation_forms.rs`, `NumberedNames`, `settings.rs`, the queue's tests | The same or stricter |
+
+## The fourth review
+
+A fourth model that wrote none of the product's code read the tests that were changed after bef79f15, up to bc41b3f2. It ran none of them. Of the commit that replaced names, it only compared the
+counts of numbers and assertions in the tests. Nobody else has reviewed its own changes to the outside check.
+
+| Change | Verdict |
+|---|---|
+| `rolling_restart_under_load_loses_repeats_and_hides_nothing` waits 270 s instead of 90 for one slot to remain | **Looser, and it hid a broken statement of the manual:** a stopping node can leave its slot for two minutes. `docs/replication.md` now says so. Another test still checks the drop at an ordinary stop |
+| `heartbeats_repeat_only_this_nodes_highest_barrier` ignored events without a transaction id | Looser, and corrected: such an event must have no barrier |
+| The promise check finds the job of a row whose `job_id` is unknown | Sound. It applies only to a NULL that the result marks as unknown, a write must still explain the row, and the new test has the negative case |
+| `constraint_or_view_as_guard_overwrites.py` is replaced by `constraint_guard_overwrite_cases.py` | The new script was not read. The outside check's own versions of the three forms failed before the fix, and pass after it |
+| `unobserved_skip_overwrites.py` expects one more form to fail | The fix was narrowed, so `revision < :new` with `-- rows: any` still overwrites. The known issues list it |
+| The reopened window's script must now pass; `reply` and `create_customers` are no longer refused; the tutorial may print no warning; an empty store path beside an encrypted store | Stricter |
+| `wait_for_nodes()` waits for the nodes' status, and replaces three sleeps | The same assertions |
+| Four tests of DDL hold the lock of the nodes' polls | The same expected events. They no longer run beside a poll |
+| Two tests repeat a restore after a deadlock with a running node | The same assertions. An operator's restore can meet that deadlock too |
+| `update_to_clock_set_empties_list.py` waits 30 s instead of 2 for its rows | The device is offline, so lost rows cannot return |
+| `thirty_nodes_share_300_connections.py` gets eight cores | The same limit of connections. No test covers starved nodes |
+| The outside check forgets the lists of a killed process | Sound for a restart. It also forgets them at each reconnect, until their next result |
+| The collation's new locale, the raw connections' heartbeats, the cancelled subscription, processes that are paused only while idle, the frozen pushes, the web tests' ports | The same assertions |

@@ -1,9 +1,9 @@
-# Three outside checks of 0.4.0
+# Four outside checks of 0.4.0
 
 Each check was made by a model that wrote none of the code. It listed the promises of the manual, recorded what `muster device`
-processes sent and received under faults, and compared the records with PostgreSQL. Both used debug builds on one busy machine, with
-PostgreSQL 15 and one run on 18. The second came after the new write path, shard moves, attachments and re-executed queries. The third
-came after transactions, the new forms of mutations and the streaming of bulk transactions.
+processes sent and received under faults, and compared the records with PostgreSQL. All used debug builds on one busy machine, with
+PostgreSQL 15 and some runs on 18. The second came after the new write path, shard moves, attachments and re-executed queries. The third
+came after transactions, the new forms of mutations and the streaming of bulk transactions. The fourth ran on the release's last product code.
 
 ## Promises
 
@@ -33,9 +33,71 @@ came after transactions, the new forms of mutations and the streaming of bulk tr
 | | Rows from an argument and `WITH` have PostgreSQL's outcome, and reach no other tenant's row or file | The same SQL, rolled back |
 | Bulk transactions | A list has all of one or nothing, and nothing of a rolled-back one | The model of each query |
 | Offline | A preloaded query stays up to date without a subscriber | Its derived queries against PostgreSQL |
+| Guarantees | An overloaded node may refuse or delay, and sends no wrong membership | The same checks, while every node of a shard has limits far below the load |
+| Large sets | A set is shown only when it is complete, also after an interrupted download | The model of its query, on new devices of both releases |
+| Dependent writes | An edit overwrites nothing if a constraint or a view is its guard, or a row count shows a skipped row | The text that each edit replaced |
+| Row-level security | A query with `policies of:` has only the rows that the policy allows | The owner of each shown text |
+| Security, signing out | A revoked device gets no current result. Signing out hides every result, erases the rows and keeps the pending writes | Statuses, the store's bytes and the verdicts |
+| Encryption | An encrypted store's files contain no text of a row | Its bytes, and those of the plain stores as a control |
 
 The first check covered the rows up to Access. The second covered those up to Re-executed queries, Guarantees, Writes without damage, and part of the display rules.
-The third covered the last five, and repeated the second's sharded load.
+The third covered those from Transactions to Offline, and repeated the second's sharded load. The fourth repeated that load, and added the last six rows and restores under load.
+
+## The fourth check
+
+### Runs
+
+It extended [the outside check](../docs/contributing/outside-check.md) with overload, interrupted downloads, reopened queries, a preload, encrypted stores and a second device of 0.3.0. It also added the
+contention load, whose writers no lock orders. Load averages were 30 to 320, and most runs had three cores for both loads. ea1082bc is the code before the last fixes, and **59dde063 is the
+last commit that changes the product**. Faults are those of nodes, links and databases.
+
+| Build | Seed | Load | Devices' writes | SQL commits | Results | Faults | Device kills | Moves or restores | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| ea1082bc | 42 | Contention | 870 | 116 | 4,592 | 17 | 27 | 1 | 17 overwrites |
+| ea1082bc | 43 | Sharded | 1,016 | 225 | 6,906 | 20 | 13 | 4 | 0 |
+| ea1082bc | 44 | Sharded | 480 | 76 | 4,202 | 12 | 8 | 1 | 0 |
+| ea1082bc | 45 | Sharded | 865 | 253 | 7,482 | 25 | 23 | 3 | 0 |
+| ea1082bc | 45 | Contention | 1,341 | 123 | 6,835 | 26 | 35 | 2 | 9 overwrites, 8 missing inserts, P4's deadline |
+| ea1082bc, PostgreSQL 18 | 46 | Sharded | 978 | 314 | 7,460 | 22 | 17 | 4 | 0 |
+| ea1082bc, PostgreSQL 18 | 46 | Contention | 1,160 | 136 | 4,867 | 24 | 44 | 2 | 31 overwrites, 15 missing inserts |
+| ca4f69cb | 47 | Sharded | 1,352 | 251 | 8,242 | 28 | 16 | 3 | 0 |
+| ca4f69cb | 47 | Contention | 1,266 | 145 | 6,487 | 21 | 46 | 2 | 0 |
+| 59dde063, PostgreSQL 18 | 48 | Sharded | 1,385 | 397 | 11,024 | 27 | 18 | 6 | 11, probably by the checker's mistake |
+| 59dde063, PostgreSQL 18 | 48 | Contention | 1,280 | 148 | 5,974 | 26 | 44 | 2 | 0 |
+| 59dde063 | 48 | Sharded | 1,168 | 298 | 7,240 | 23 | 17 | 3 | 0 |
+| 59dde063 | 48 | Contention | 1,035 | 86 | 4,438 | 25 | 31 | 2 | 0 |
+
+An overwrite counts again in each later history of the database that has it, and a missing insert in each result that lacks it. No run lost, repeated, reordered or split a write. The runs
+of seeds 47 and 48 settled within 20 s, and their checkers reported each of the 45 planted faults. A few checks, such as `old_shard_is_purged`, have no planted fault.
+
+The table omits a run of the third check's scripts with seed 41, which had the needless rejection below, and the contention load of seed 44, whose recorder omitted a documented step of a restore.
+With seeds 42 and 43, the overloaded nodes exited on an invalid limit, and seed 43 opened no new device. The violations are counted after the corrections below.
+
+### Findings
+
+| Finding | Test | State |
+|---|---|---|
+| An accepted insert whose key the server generates left a list and returned. The list was held, or reopened beside another list of its table, and the device had any rejection. The load found it after restores, but it needs no fault. | `accepted_insert_leaves_lagging_list.py` | Fixed in e27cd6a5. 12 of 18 histories with 7 forms of query failed before, and none after |
+| The edit after a rejected or skipped one overwrote another writer, in 24 of 29 forms of guard. They included foreign keys, exclusion constraints, generated columns, index expressions and divisions. | `constraint_guard_overwrite_cases.py`, `skipped_row_overwrite_cases.py` | 22 are fixed on 59dde063. On ca4f69cb, 27 forms also ran in 8 histories, such as a restart, a discard and a sign-out, and no rejected or skipped edit led to an overwrite |
+| It still does if a `CASE` is the guard. | `unobserved_skip_overwrites.py` | **Open** |
+| A log that only gets inserts accepts the entry after a rejected one. A device of 0.3.0 overwrites in 26 of the 29 forms. | None | Documented |
+| Once, three devices with 30 to 45 contested writes missed P4's 30 s after a restore. Their replays failed each other's serialization checks, and each advanced by about one write in 2 s. The load average was 300. | None | **Not traced**. It did not recur in the four later runs |
+| A valid write was `dependency_rejected` 12 s after the last rejection had been reported. It takes an open re-executed query, and a restart with a pending write. | A directed case with both controls, which is not kept | Documented. A key's move is a second cause (`key_move_rejects_write_after_reported_rejection.py`), which is **open** |
+| One `lost` report covers a range of erased writes. | The load | Now documented |
+
+### What the checkers flagged wrongly
+
+- In the first sharded run on 59dde063, `debits` advanced for 1.5 s without `credits`, which then was `stale` once and `current` 0.2 s later. That is how a reopened query looks, and the load closes one for up to 2 s.
+  But the record had no closings, so **this cause is inferred**. The last run recorded them, and compared only open lists.
+- A row with a pending write may outlast its reassignment, also if the write changes no column of the query.
+- A query that is behind a rejection may omit that write's row, or have unknown totals, if it says so.
+- The writes in the range of a `lost` report looked as if they had no verdict.
+
+### Not covered
+
+Every SDK but `muster device`, TLS and QUIC, dumps, restores of shards, changed claims, schema changes, full disks, wrong clocks, S3, and more than 10 devices. No device wrote to a large set.
+The erasure after a revocation was not examined. With a pending write, a count or a re-executed result was only checked not to be empty. Neither the load nor 20 directed histories with cut connections made a
+device of 0.3.0 omit a subscription on ea1082bc, so they say nothing about that fix.
 
 ## The third check
 
@@ -81,7 +143,7 @@ Every wrong answer came from a directed case without any injected fault.
 | It also did if `-- rows: any` skipped the first edit, which is then not rejected. | `skipped_row_overwrite_cases.py` | Fixed if the row count shows it |
 | The rest of a `WITH` statement saw its change through a view, a function or a cascade, unlike in PostgreSQL. | The 53 mutations | Refused, and checked again |
 | With `-- rows: any`, a device predicts an element that is given twice as two updates. The result awaits confirmation. | None | Documented |
-| Twice, a valid write was `dependency_rejected` although every earlier rejection had been reported, 30 s and 12 s before. Both devices had restarted with pending writes. | The load | The first had a list from before that rejection, which is now documented. The second followed a key move and a failover, and is **not traced** |
+| Twice, a valid write was `dependency_rejected` although every earlier rejection had been reported, 30 s and 12 s before. Both devices had restarted with pending writes. | The load | The first had a list from before that rejection, which is now documented. The second followed a key move and a failover. The fourth check has two possible causes |
 
 The checker once compared a list of a killed process with one of its successor. It was corrected, and that record then passed.
 
