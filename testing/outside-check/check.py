@@ -255,8 +255,10 @@ class RegionChecker:
 
     def check_results(self, owner_id: int, writes: list[dict], events: list[dict], is_final: bool) -> None:
         lower_bounds, last_results, session_results, write_times = {}, {}, {}, [item["time"] for item in writes]
+        closed_query = None
         for record in events:
             result = record["message"]
+            closed_query = result.get("closed_query", closed_query)
             self.record_check("no_replay", result["event"] not in ("replay", "rejection_withdrawn"), record)
             # A killed process may have left `current` results that its successor has not opened yet.
             if result.get("connection") == "connecting":
@@ -271,7 +273,8 @@ class RegionChecker:
             is_refused = status == "error" and any(start < record["time"] < end + 20 for start, end in self.overload_intervals)
             self.record_check("result_stays", status in ("current", "stale") or is_refused or status == "loading" and name not in lower_bounds, summary)
             session_results[name] = result
-            self.check_balance(result, session_results, summary)
+            # The last result of a closed query no longer changes with the others.
+            self.check_balance(result, session_results | {closed_query: {}}, summary)
             if status not in ("current", "stale") and name not in lower_bounds:
                 continue
             first_version, last_version = self.get_version_range(writes, result["watermark"])

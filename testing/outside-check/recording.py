@@ -110,9 +110,11 @@ class EventRecordingDevice(harness.Device):
 
     def reopen_query(self, generator: random.Random) -> None:
         query = generator.choice(list(self.subscriptions))
+        self.events.append({"event": "reopening", "closed_query": query})
         self.unsubscribe(query)
         stop_event.wait(generator.choice([0, 0.5, 2]))
         self.subscribe(query)
+        self.events.append({"event": "reopening", "closed_query": None})
 
 
 def run_recorder(recorder_class: type, description: str, defaults: dict[str, float]) -> None:
