@@ -94,3 +94,9 @@ A downlink that queues acknowledgements for longer than that now also switches t
 at random, each for up to 250 ms and a fifth of the time, failed it 5 times of 30: the node held a lock, and answered `Retry`, which the test did not repeat.
 Under those pauses the suites `cli`, `postgres`, `client` and `cluster` then passed once each. The freshness test failed because a commit was matched with
 the display of an earlier change of its row, which also understated about 1% of the samples. An empty `store_path` got another error while any other test had an encrypted store open.
+
+## Fewer steps at once
+
+Whole runs kept failing in one rare race each. With four sequences of tests at once, the load average was 50 to 125 on 32 cores. The races
+that were found are in `bugs/racy-rust-tests.md` and `bugs/racy-scripts.md`, but a stall of 1.5 s can still fail a test that counts connections or slots. The
+tests now run in two stages of two sequences. That moves the run further from the aim of 15 minutes, and I did not measure the failure rate of either order.

@@ -26,8 +26,9 @@ struct Step {
 /// Sequences of steps. The sequences run concurrently.
 type Stage = &'static [&'static [Step]];
 
-/// No test competes with the compiler, and only one sequence uses the package manager.
-const STAGES: [Stage; 3] = [
+/// No test competes with the compiler, and only one sequence uses the package manager. At most two
+/// sequences of tests run at once: four overload 32 cores, and some tests assert the product's time limits.
+const STAGES: [Stage; 4] = [
     &[
         &[Step { name: "build", run: rust::build_tests }],
         &[
@@ -46,13 +47,15 @@ const STAGES: [Stage; 3] = [
     &[
         &[Step { name: "rust", run: rust::run_tests }],
         &[
-            Step { name: "cli", run: || rust::run_suite(rust::CLI_SUITE) },
-            Step { name: "web", run: web::run_browser_tests },
-            Step { name: "kotlin", run: mobile::run_kotlin_tests },
-        ],
-        &[
             Step { name: "promises", run: promises::run_quick_check },
             Step { name: "fleet", run: || rust::run_suite(rust::FLEET_SUITE) },
+        ],
+    ],
+    &[
+        &[
+            Step { name: "web", run: web::run_browser_tests },
+            Step { name: "cli", run: || rust::run_suite(rust::CLI_SUITE) },
+            Step { name: "kotlin", run: mobile::run_kotlin_tests },
         ],
         &[
             Step { name: "newest-postgres", run: rust::run_newest_postgres_tests },
