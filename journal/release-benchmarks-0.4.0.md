@@ -43,6 +43,65 @@ The ranges do not overlap, and the median is 22% lower. The database used 81 to 
 
 **Wrong guess:** that the first windows of [the limit on concurrent pushes](push-concurrency.md) cause the loss. That would leave the database's cores idle, and they are as busy as before.
 
+By reading, the cost is in `muster.apply_push`, which replaced `apply_pushes`. A call and its transaction now serve one device, and its loop evaluates more JSON conditions for each write: the mutation's state,
+its basis and its doubts. Each call also checks the versions of the schema, and a new session computes each mutation's state. This was not profiled. The next series had a smaller cost, of 79 to 98 us per write.
+
+## The peer workloads against the baseline
+
+[The baseline](baseline.md) is f779877, and 0.4.0 is 2e8db902. Withheld: 2, 0 and 1 s; 2, 10 and 2 s. The baseline's times exclude the SDK's backoff.
+
+| Workload | Figure | Baseline | 0.4.0 |
+|---|---|---|---|
+| `peer_cold` | p50, ms | 1866, 1245, 1529 | 737, 775, 702 |
+| | p99, ms | 2967, 1819, 2237 | 1119, 1108, 1109 |
+| | Node CPU per device, ms | 6.26, 4.39, 5.51 | 3.14, 3.01, 3.09 |
+| | Database CPU, s | 3.85, 2.53, 3.35 | 3.29, 3.31, 3.49 |
+| | Node memory, MB | 254, 257, 251 | 283, 277, 283 |
+| | Devices' cores, % | 52, 36, 35 | 58, 58, 58 |
+| `peer_reconnect` | p50, ms | 448, 398, 488 | 182, 171, 166 |
+| | p99, ms | 561, 556, 576 | 264, 287, 288 |
+| | Node CPU per device, ms | 1.82, 1.90, 1.82 | 0.87, 0.90, 0.90 |
+| | Database CPU, s | 0.02, 0.05, 0.05 | 0.12, 0.17, 0.15 |
+| | Node memory, MB | 251, 248, 255 | 292, 291, 289 |
+| | Devices' cores, % | 40, 36, 34 | 68, 62, 64 |
+| `peer_push` | Mutations/s | 42770, 37452, 41041 | 40957, 34141, 38287 |
+| | p50, ms | 1078, 1270, 1107 | 756, 888, 796 |
+| | p99, ms | 1168, 1335, 1217 | 1220, 1464, 1304 |
+| | Node CPU per device, ms | 12.9, 14.3, 13.6 | 14.6, 15.9, 14.2 |
+| | Database CPU, s | 3.54, 4.09, 3.67 | 3.97, 4.88, 4.26 |
+| | Node memory, MB | 88, 97, 86 | 126, 127, 125 |
+| | Devices' cores, % | 6, 8, 8 | 8, 8, 8 |
+
+New devices and reconnects take about half the time and node CPU. `peer_push` is 7% slower by the medians, with overlapping ranges, and the node needs more memory in all three.
+
+**The baseline cannot run S1.** In one attempt, 66 of its 4,000 devices had ended their first sync after 167 s. The machine then had less than 15 of its 128 GB available, and my script stopped the run.
+That version holds large sets in memory, which is the probable cause. It has no `dataset.seed`, so the attempt omitted that key.
+
+## S1 against 0.3.0
+
+0.4.0 is bc41b3f2, with the seeds 1, 2 and 3. Every device settled.
+
+| Figure | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Withheld, s | 289, 238, 89 | 560, 69, 2 |
+| Lists p50, ms | 3972, 3628, 2572 | 4987, 957, 455 |
+| Lists p99, ms | 13701, 16873, 11484 | 8568, 2533, 770 |
+| Lists maximum, ms | 15155, 18705, 12884 | 9370, 2977, 948 |
+| All queries p99, ms | 14131, 17158, 12104 | 9105, 2800, 1609 |
+| Freshness p99, ms | 1613, 2779, 1784 | 3643, 961, 365 |
+| Mutations/s | 7338, 5703, 8745 | 8549, 14323, 17520 |
+| Node CPU per device, ms | 35.8, 39.8, 35.1 | 27.5, 21.4, 20.0 |
+| Database CPU, s | 91.1, 103.8, 112.5 | 101.5, 53.9, 46.2 |
+| The largest node, MB | 2436, 2558, 2524 | 2554, 2603, 2736 |
+| Connections that recovered | 0, 0, 90 | 167, 0, 0 |
+| Devices' cores, % | 81, 82, 59 | 48, 63, 58 |
+
+## Not run
+
+- **S4.** `storm_minute.toml` [did not finish its check](fleet-size.md) in two earlier attempts. A run on these machines is limited to 15 minutes, and on one machine the simulator prints its figures only after the check.
+- **5,000 re-executed queries beside S1.** No application of the simulator has such a query, and the checker cannot judge one.
+- Empty nodes, a distant standby, undeclared transactions and skew were not repeated, and `storm_deliveries.toml` was not timed.
+
 ## Failures and 12 nodes
 
 S1 on 3a69618b, with the seeds 1, 2 and 3, in the rounds above. The third round's host withheld the most. The killed process stayed down for 5 s.
