@@ -96,6 +96,47 @@ That version holds large sets in memory, which is the probable cause. It has no 
 | Connections that recovered | 0, 0, 90 | 167, 0, 0 |
 | Devices' cores, % | 81, 82, 59 | 48, 63, 58 |
 
+## S1 on 3 and on 12 nodes
+
+The host had disturbed the series above, and 12 nodes had no comparison on the same machine. So one build of 0a68bf88 ran both alternately, with the seeds 1, 2 and 3. These runs do not replace
+those above: the worst of all six decides S1, which is missed.
+
+| Figure | 12 nodes | 3 nodes |
+|---|---|---|
+| Withheld, s | 26, 4, 3 | 5, 2, 1 |
+| Lists p50, ms | 2118, 912, 635 | 508, 339, 335 |
+| Lists p99, ms | 6477, 3058, 2267 | 952, 652, 625 |
+| Lists maximum, ms | 6764, 3324, 2538 | 1270, 886, 741 |
+| All queries p99, ms | 6708, 3273, 2573 | 1835, 1412, 1413 |
+| Freshness p99, ms | 2913, 1600, 1622 | 209, 147, 271 |
+| Mutations/s | 11077, 14326, 16658 | 17803, 17549, 17960 |
+| Node CPU per device, ms | 35.4, 30.5, 28.6 | 20.2, 19.3, 19.5 |
+| Database CPU, s | 70.7, 55.7, 51.1 | 47.2, 42.6, 43.5 |
+| The largest node, MB | 998, 1064, 1125 | 2517, 2564, 2757 |
+| Devices' cores, % | 71, 66, 61 | 59, 55, 56 |
+
+S5 allows 1.3 times the p99 and the database's CPU. The p99 is 6.8, 4.7 and 3.6 times as long, and the CPU 1.50, 1.31 and 1.18 times as much, so it is missed.
+
+## The plots
+
+`muster-sim plot --key lists_settle_ms` drew them. Only the `curve` of each report was kept from these machines, in whole milliseconds. The plot of T1 has the whole report of
+[its first run](scale-0.4.0.md#t1).
+
+| Plot | Line | Curve |
+|---|---|---|
+| `peer-push.svg` | 0.3.0, run 1 | 198 360 601 862 1007 1075 1149 1220 1270 1287 1288 1292 1292 1292 1292 1292 |
+| `peer-push.svg` | 0.3.0, run 2 | 222 295 472 678 895 944 991 1048 1122 1125 1125 1127 1129 1129 1129 1129 |
+| `peer-push.svg` | 0.3.0, run 3 | 128 334 466 720 848 949 1028 1058 1109 1123 1136 1137 1138 1138 1138 1138 |
+| `peer-push.svg` | 0.4.0, run 1 | 131 290 556 876 1091 1130 1263 1333 1359 1380 1386 1389 1394 1394 1394 1394 |
+| `peer-push.svg` | 0.4.0, run 2 | 145 302 593 900 1090 1245 1318 1395 1441 1452 1454 1463 1465 1465 1465 1465 |
+| `peer-push.svg` | 0.4.0, run 3 | 179 323 622 911 1135 1303 1428 1437 1495 1504 1512 1523 1524 1524 1524 1524 |
+| `one-machine-cases.svg` | 12 nodes | 314 465 863 2118 3093 4184 4881 5307 5820 6157 6287 6477 6619 6664 6747 6764 |
+| `one-machine-cases.svg` | Node killed | 249 351 608 1022 1388 1935 2148 2223 2323 2367 2395 2470 2542 2590 2672 2708 |
+| `one-machine-cases.svg` | Primary killed | 251 331 486 1556 3685 4049 4523 4952 5236 5319 5353 5393 5446 5587 5609 5804 |
+| `one-machine.svg` | 0.3.0, seed 2 | 345 610 1281 3628 7053 9256 11669 12798 14536 15347 15874 16873 17427 17632 17743 18705 |
+| `one-machine.svg` | 0.4.0, seed 1 | 309 659 1412 4987 6909 7402 7926 8064 8275 8375 8456 8568 8922 9019 9137 9370 |
+| `one-machine.svg` | 0.4.0 on the quieter host, seed 1 | 235 291 343 508 606 658 720 760 825 871 903 952 1003 1061 1072 1270 |
+
 ## Not run
 
 - **S4.** `storm_minute.toml` [did not finish its check](fleet-size.md) in two earlier attempts. A run on these machines is limited to 15 minutes, and on one machine the simulator prints its figures only after the check.
@@ -122,7 +163,7 @@ S1 on 3a69618b, with the seeds 1, 2 and 3, in the rounds above. The third round'
 | Devices' cores, % | 62, 58, 66 | 47, 45, 54 | 54, 51, 56 |
 
 The devices' share is a mean over 9 to 11 s, which includes seconds without arrivals. [An earlier failover](failure-at-peak.md#a-failover) took 10.1 s, in one run of another build, so the cause of the
-difference is unknown. S1 with 3 nodes did not run in this series, so its ratio to 12 nodes compares two machines.
+difference is unknown. S1 with 3 nodes did not run in this series, so the manual has [later runs](#s1-on-3-and-on-12-nodes) of 12 nodes.
 
 ## Earlier figures
 
