@@ -391,13 +391,22 @@ The matrix precedes the fixes below. `bugs/untraced-failures.md` has two doubts 
 
 ## The whole promise check before version 0.4.0
 
-Each run had seed 1, 24 devices and a development build.
+Each run had 24 devices and a development build, and all but the last had seed 1.
 
 | Build | Cores and storage | Result |
 |---|---|---|
 | ea1082bc | 3 that others shared, at a load average of 200; a saturated disk | Failed before its check: a device with 437 pending writes answered after 61.3 s, and the limit is 60 s. 19 of the other 23 had waits of over 8 s, several of them with no backlog, so the machine is the likely cause |
 | ea1082bc | 6, tmpfs | Failed with five violations among 93,997 results and 17,446 writes. Both causes are below |
 | Shortly before 5f888e41, with both fixes and the checker of ea1082bc | 6, tmpfs | Passed, with 106,962 results, 18,307 writes, 48 faults and all 13 scenarios, in 12 minutes. The timing differs in each run, so the two reproducers are the evidence for the fixes |
+| 1dcbde40, seed 2 | 32, shared with a test run at a load average of about 40; tmpfs | **Failed:** seven devices had not settled 30 s after the load. See below |
+
+### Seven backlogs missed the deadline
+
+After the restore and two more minutes of faults, seven devices had 200 to 460 pending writes each, about 30% of which were then rejected. They advanced by up to 14 writes a second, and
+32 to 311 writes remained at the deadline. The nodes logged only six serialization failures. The cost of writes in doubt is the likely cause, but I did not profile it, and the machine was busy.
+
+The checker reported 205 violations. 194 are results that had not converged. The other 11 are `ExactlyOnce` and `Dependency`, each for a write above its device's last watermark: the checker takes
+a write without a reported rejection for an applied one. I searched the database's history for the four edits of `Dependency`, and found none applied. That the other seven were rejected is inferred. The scenarios did not run.
 
 ### A rejected value stayed in a row
 

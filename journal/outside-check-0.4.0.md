@@ -248,3 +248,8 @@ No run lost, repeated or reordered a write, or emptied a list. Each load settled
 
 The web and Kotlin SDKs, shards, revocations, row-level security, the access check's refusals, overload, full disks, wrong clocks,
 schema changes, and more than 6 devices. Only 54 results tested the prefix of an incomplete list. Restores ran without standbys.
+
+## The last record
+
+Seed 48 ran again on PostgreSQL 18, with the corrected checker and the product's final code (1dcbde40). It had no violation in 1,925 writes and 12,457 results, with 47 faults, 53 kills of devices,
+4 moves and one restore, and all 45 planted faults were caught. The scripts are the independent ones, but an author of the product started this run.
