@@ -71,7 +71,7 @@ const test = base.extend<{ terminal: Terminal }>({
     Object.assign(terminal.env, {
       PATH: `${dirname(MUSTER_PROGRAM)}:${process.env.PATH}`,
       SDK_DIRECTORY: join(REPOSITORY_ROOT, 'sdks/web'),
-      MUSTER_WEB: join(terminal.directory, 'muster-web-0.4.0.tgz'),
+      MUSTER_WEB: join(terminal.directory, 'muster-web-0.5.0.tgz'),
       XDG_DATA_HOME: join(terminal.directory, 'user-data'),
       DATABASE_URL: databaseUrl.href,
       NODE_PORT: String(nodePort),
