@@ -51,7 +51,20 @@ fn stored_database_and_device_with_pending_writes_continue_after_an_upgrade() {
 fn node_refuses_a_schema_that_is_newer_than_it_knows() {
     let mut cluster = Cluster::start(1);
     cluster.nodes[0].process.stop().unwrap();
-    cluster.run_sql("INSERT INTO muster.migrations SELECT max(version) + 1 FROM muster.migrations");
+    cluster.run_sql(
+        "INSERT INTO muster.migrations SELECT max(extended_to) + 1 FROM muster.migrations",
+    );
     let output = run_muster(&["serve", "--config", cluster.nodes[0].config_path.to_str().unwrap()]);
     assert_contains(&expect_failure(output), "upgrade this program");
+}
+
+#[test]
+fn node_serves_a_later_compatible_schema_and_deploy_refuses_it() {
+    let mut cluster = Cluster::start(0);
+    cluster.run_sql("UPDATE muster.migrations SET extended_to = extended_to + 1");
+    cluster.add_node(|_| {});
+    let deploy =
+        ["deploy", crate::tickets::TICKETS_DIRECTORY, "--database-url", &cluster.database_url];
+    cluster.run_sql(crate::tickets::TICKETS_SCHEMA_SQL);
+    assert_contains(&expect_failure(run_muster(&deploy)), "upgrade this program");
 }

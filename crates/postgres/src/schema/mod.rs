@@ -52,7 +52,12 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/19_attachments.sql"),
     include_str!("migrations/20_shards.sql"),
     include_str!("migrations/21_transactions.sql"),
+    include_str!("migrations/22_compatible_versions.sql"),
 ];
+/// The last migration that a node must know. Nodes that know it keep running beside the later ones, which
+/// therefore only add to the schema. Release 0.4.0 takes the number of rows in `muster.migrations` for the
+/// version, so a later migration extends the last row instead of adding one.
+const REQUIRED_VERSION: usize = 21;
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
 /// transaction reports its changes itself. A statement that waits for a table's lock blocks the
@@ -63,6 +68,7 @@ SET LOCAL synchronous_commit = on;
 SET LOCAL standard_conforming_strings = on;
 SET LOCAL idle_in_transaction_session_timeout = '30s';
 SET LOCAL muster.is_handling_ddl = on;
+SET LOCAL muster.reads_extended_version = on;
 SET LOCAL lock_timeout = 0;
 SELECT pg_advisory_xact_lock(x'6d7573746572'::bigint);
 SET LOCAL lock_timeout = '800ms';
@@ -91,7 +97,7 @@ pub async fn migrate_with_subscribers(
     prepared_publications: &[String],
     next_catalog: Option<&muster_plan::Catalog>,
 ) -> Result<(), Error> {
-    if read_version(client).await? == MIGRATIONS.len() {
+    if read_compatible_version(client).await? >= MIGRATIONS.len() {
         return Ok(());
     }
     if has_empty_schema(client).await? {
@@ -140,7 +146,14 @@ pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
         if version > 0 {
             sql += &create_cleanup_sql(number - 1);
         }
-        sql += &format!("{migration}\nINSERT INTO muster.migrations VALUES ({number});\n\n");
+        let record = if number <= REQUIRED_VERSION {
+            format!("INSERT INTO muster.migrations VALUES ({number})")
+        } else {
+            format!(
+                "UPDATE muster.migrations SET extended_to = {number} WHERE version = {REQUIRED_VERSION}"
+            )
+        };
+        sql += &format!("{migration}\n{record};\n\n");
     }
     // A node streams from the publication even before the first deployment.
     if sql.is_empty() {
@@ -175,13 +188,14 @@ fn create_cleanup_sql(index: usize) -> String {
 pub(crate) async fn is_complete_old_backup(client: &Client) -> Result<bool, Error> {
     let sql = "SELECT FROM muster.database_ids AS own, pg_event_trigger AS last
         WHERE is_own AND evtname = 'muster_repair' AND age(last.xmin) <= age(own.xmin)";
-    Ok(read_version(client).await? < MIGRATIONS.len() && !client.query(sql, &[]).await?.is_empty())
+    Ok(read_compatible_version(client).await? < MIGRATIONS.len()
+        && !client.query(sql, &[]).await?.is_empty())
 }
 
 /// Fails after the restore of a backup from before an upgrade.
 pub(crate) async fn require_current_schema(client: &Client) -> Result<(), Error> {
-    let version = read_version(client).await?;
-    if version == MIGRATIONS.len() {
+    let version = read_compatible_version(client).await?;
+    if version >= MIGRATIONS.len() {
         return Ok(());
     }
     Err(Error::Setting {
@@ -201,11 +215,26 @@ async fn has_migration_table(client: &impl GenericClient) -> Result<bool, Error>
     Ok(client.query_opt(sql, &[]).await?.is_some())
 }
 
+/// The version, for a command that changes the schema and must know every migration.
 async fn read_version(client: &impl GenericClient) -> Result<usize, Error> {
+    require_known_version(read_compatible_version(client).await?)
+}
+
+/// The version, for a node. It can be that of a later release whose migrations are all compatible.
+async fn read_compatible_version(client: &impl GenericClient) -> Result<usize, Error> {
     if !has_migration_table(client).await? {
         return Ok(0);
     }
-    let found = client.query("SELECT FROM muster.migrations", &[]).await?.len();
+    let sql = "SELECT coalesce(max(version), 0),
+            coalesce(max(greatest(version, (to_jsonb(own) ->> 'extended_to')::integer)), 0)
+        FROM muster.migrations AS own";
+    let row = client.query_one(sql, &[]).await?;
+    let [required_version, version] = [0, 1].map(|index| row.get::<_, i32>(index) as usize);
+    require_known_version(required_version)?;
+    Ok(version)
+}
+
+fn require_known_version(found: usize) -> Result<usize, Error> {
     if found > MIGRATIONS.len() {
         return Err(Error::SchemaTooNew { found, supported: MIGRATIONS.len() });
     }
