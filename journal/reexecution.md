@@ -39,3 +39,17 @@ The same model wrote the sample and then the code, so another application will d
   PostgreSQL's at the end, but the checker applied the rules of a maintained list to it: it expects the rows at each checkpoint's position, and every
   effect of a pending write. The fleet also counts it among the lists that must settle.
 - `muster grants` does not print `EXECUTE`, and there is no metric for the budget.
+
+## A statement runs only as it was checked
+
+Four bugs had one cause: the check compared printed texts, in the run's snapshot.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| A definition changes during a run | `LOCK TABLE` before the snapshot needs a privilege on the whole table, and no lock covers a function | The `xmin` of the catalog rows, in the snapshot and after the transaction |
+| A text body resolves its names at each call | Analyzing it again on the node needs `TEMPORARY` and a writing transaction, and a new column would fail each `SELECT *` | The objects whose names occur in the body |
+| A dump prints a view differently | Comparing trees does not help, since the tree differs too | The deployment reloads each text into a temporary copy, and records what results |
+| A deployment changes a setting | Settings in the plan's id would give development and production different catalogs | It invalidates the query's virtual table |
+| A kept version's view changes | Compiling on the node would accept a change that nobody has deployed | The deployment compiles it, and nodes serve it as an adapted plan |
+
+These options were compared by reading, not built. A statement keeps the fingerprint of release 0.4.0 beside the facts, for that release's nodes during an upgrade.

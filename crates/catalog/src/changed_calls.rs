@@ -104,11 +104,15 @@ async fn find_mutable_routine(client: &Client, calls: &[Call]) -> Result<Option<
         let candidate = mutable.iter().find(|row| {
             let (parameters, is_variadic): (Vec<u32>, bool) = (row.get(4), row.get(5));
             let counts = parameters.len() - row.get::<_, i32>(6) as usize..=parameters.len();
-            let has_types = parameters
+            // PostgreSQL prints the arguments of a variadic parameter one by one, or as an array.
+            let fixed_count = parameters.len() - usize::from(is_variadic);
+            let has_types = parameters[..fixed_count]
                 .iter()
                 .zip(&types)
                 .all(|(candidate, actual)| *candidate == 0 || candidate == actual);
-            immutable.is_empty() || is_variadic || (counts.contains(&types.len()) && has_types)
+            let has_count =
+                counts.contains(&types.len()) || (is_variadic && types.len() > parameters.len());
+            immutable.is_empty() || (has_count && has_types)
         });
         if let Some(row) = candidate {
             return Ok(Some(row.get(0)));

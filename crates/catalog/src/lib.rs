@@ -54,7 +54,7 @@ pub use migration_text::remove_transaction_commands;
 pub use mutation::list_shadowing_columns;
 pub use overloads::{Overload, resolve_statement};
 pub use predicate::{ExposedColumns, Predicate};
-pub use reexecution::{Dependencies, ExecutableQuery};
+pub use reexecution::{Dependencies, ExecutableQuery, Renewal, renew_executable};
 pub use reprinting::normalize_expression;
 pub use role_access::find_role_problem;
 pub use schema::*;

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
-use muster_catalog::ExecutableQuery;
+use muster_catalog::{Dependencies, ExecutableQuery};
 use muster_plan::{JsonObject, QueryPlan, Type, Value, format_json};
 use muster_stream::{FetchRequest, FetchResult, Snapshot};
-use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type as PostgresType;
+use tokio_postgres::{Client, Statement};
 
 use crate::adaptation::Adaptations;
 use crate::error::Error;
@@ -20,7 +20,8 @@ use crate::schema::{RECORD_SQL, TableFacts};
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const HEADER_SQL: &str = "
     SELECT pg_current_snapshot()::text,
-           ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version))";
+           ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version)),
+           (SELECT max(deployment)::bigint FROM muster.catalogs)";
 const SETTINGS_SQL: &str = "SELECT count(pg_catalog.set_config(name, value, true)) FROM unnest($1, $2) AS settings (name, value)";
 /// A table that the transaction has read, and that is not among the names `$1`.
 const UNLISTED_TABLE_SQL: &str = "
@@ -44,38 +45,51 @@ pub(crate) async fn run_reexecution(
     finish_statement(session, result)
 }
 
+/// The statement runs only if its definitions are the checked ones. PostgreSQL reads the latest definitions and not
+/// those of the snapshot, so its result or error counts only if none has changed from the snapshot to its end.
 async fn run_transaction(
     session: &mut DatabaseSession,
     request: &FetchRequest,
     adaptations: &Adaptations,
 ) -> Result<FetchResult, Error> {
+    let facts_statement = session.prepare(Dependencies::get_facts_sql()).await?;
+    let version_statement = session.prepare(Dependencies::get_version_sql()).await?;
     let (plan, client, started_at) = (&request.plan, session.get_client(), Instant::now());
-    let executable = adaptations.get_executable(plan).map_err(Error::QueryFailed)?;
+    let executable = adaptations.get_executable(plan)?;
+    let read_version = async || {
+        Ok::<_, Error>(executable.dependencies.read_version(client, &version_statement).await?)
+    };
     let begin_sql = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL statement_timeout = {}; SET LOCAL plan_cache_mode = auto",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL statement_timeout = {}",
         STATEMENT_TIMEOUT.as_millis()
     );
+    let mut checked_version = None;
     let run = async {
+        let (_, snapshot, version, _) = tokio::try_join!(
+            biased;
+            async { Ok(client.batch_execute(&begin_sql).await?) },
+            take_checked_snapshot(client, plan, adaptations),
+            read_version(),
+            check_dependencies(client, executable, &facts_statement),
+        )?;
+        checked_version = Some(version);
         let settings = list_settings(plan, executable, &request.slices[0].parameters);
         let arguments = [
             (&settings.0 as _, PostgresType::TEXT_ARRAY),
             (&settings.1 as _, PostgresType::TEXT_ARRAY),
         ];
-        let (_, snapshot, _) = tokio::try_join!(
-            biased;
-            async { Ok(client.batch_execute(&begin_sql).await?) },
-            take_checked_snapshot(client, plan, adaptations),
-            async { Ok(client.query_typed(SETTINGS_SQL, &arguments).await?) },
-        )?;
+        client.query_typed(SETTINGS_SQL, &arguments).await?;
         let rows = read_rows(client, request, executable).await?;
-        // The statement's locks now keep its views and policies as they were.
-        check_dependencies(client, executable).await?;
         check_hidden_reads(client, plan, executable).await?;
         Ok(FetchResult { epoch: session.epoch, snapshot, slices: vec![rows] })
     };
     let result: Result<_, Error> = run.await;
     if !matches!(result, Err(Error::ResultTooLarge)) {
-        client.batch_execute("ROLLBACK").await?;
+        let rollback = async { Ok(client.batch_execute("ROLLBACK").await?) };
+        let (_, version) = tokio::try_join!(biased; rollback, read_version())?;
+        if checked_version.is_some_and(|checked_version| checked_version != version) {
+            return Err(Error::Interrupted("a definition has changed during the query".into()));
+        }
     }
     match result {
         Err(error)
@@ -90,18 +104,19 @@ async fn run_transaction(
     }
 }
 
-/// The checks of a run, without the run. `client` must be in a transaction, whose settings this changes.
+/// The checks of a run, without the run. `client` must be in a transaction.
 pub(crate) async fn check_reexecution(
     client: &Client,
     plan: &QueryPlan,
     adaptations: &Adaptations,
 ) -> Result<(), Error> {
-    let executable = adaptations.get_executable(plan).map_err(Error::QueryFailed)?;
+    let executable = adaptations.get_executable(plan)?;
     take_checked_snapshot(client, plan, adaptations).await?;
     client
         .prepare_typed(&executable.sql, &vec![PostgresType::TEXT; executable.parameter_count])
         .await?;
-    check_dependencies(client, executable).await
+    check_dependencies(client, executable, &client.prepare(Dependencies::get_facts_sql()).await?)
+        .await
 }
 
 /// Fails unless the change stream covers every table of `plan`.
@@ -119,6 +134,10 @@ async fn take_checked_snapshot(
     let arguments =
         [&schemas as _, &names as _, &versions as _].map(|array| (array, PostgresType::TEXT_ARRAY));
     let header = client.query_typed_one(HEADER_SQL, &arguments).await?;
+    // That deployment may have replaced the statement, and the node is about to load it.
+    if header.get::<_, Option<i64>>(2) != adaptations.deployment {
+        return Err(Error::Interrupted("the node has not loaded the last deployment".into()));
+    }
     for (table, facts) in tables.into_iter().zip(header.get::<_, Vec<Option<&str>>>(1)) {
         let problem = match facts {
             None => Some("not deployed".into()),
@@ -163,6 +182,7 @@ fn list_settings(
             settings.push((format!("request.jwt.claim.{}", claim.name), text));
         }
     }
+    settings.push(("plan_cache_mode".into(), "auto".into()));
     settings.push(("request.jwt.claims".into(), format_json(&payload.into())));
     if let Some(role) = plan.reexecution.as_ref().and_then(|reexecution| reexecution.role.clone()) {
         settings.extend([("row_security".into(), "on".into()), ("role".into(), role)]);
@@ -224,12 +244,20 @@ async fn read_rows(
     Ok(rows)
 }
 
-async fn check_dependencies(client: &Client, executable: &ExecutableQuery) -> Result<(), Error> {
-    if !executable.dependencies.is_unchanged(client).await? {
-        let problem = "one of its views, functions or policies has changed since its access was checked; run muster deploy";
-        return Err(Error::QueryFailed(problem.into()));
-    }
-    Ok(())
+async fn check_dependencies(
+    client: &Client,
+    executable: &ExecutableQuery,
+    facts_statement: &Statement,
+) -> Result<(), Error> {
+    let Some(change) = executable.dependencies.find_change(client, facts_statement).await? else {
+        return Ok(());
+    };
+    Err(Error::QueryFailed(match &executable.refusal {
+        Some(refusal) => {
+            format!("a deployment has refused this version: {refusal}; upgrade the application")
+        }
+        None => format!("{change} has changed since its access was checked; run muster deploy"),
+    }))
 }
 
 async fn check_hidden_reads(
@@ -238,6 +266,9 @@ async fn check_hidden_reads(
     executable: &ExecutableQuery,
 ) -> Result<(), Error> {
     if executable.has_hidden_reads {
+        client
+            .batch_execute("SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp")
+            .await?;
         let names = Vec::from_iter(plan.iter_read_tables().map(|table| table.to_sql()));
         if let Some(row) = client
             .query_typed_opt(UNLISTED_TABLE_SQL, &[(&names, PostgresType::TEXT_ARRAY)])

@@ -224,9 +224,10 @@ impl<'t> Translator<'_, 't> {
         }
         Ok(Context {
             arguments: values.into(),
-            is_in_definer_function: scope.context.is_in_definer_function
-                || function.is_security_definer,
-            is_in_owner_view: false,
+            view_owner_id: None,
+            function_owner_id: (function.is_security_definer.then_some(function.owner_id))
+                .or(scope.context.function_owner_id),
+            is_in_text_body: function.has_text_body,
             is_in_policy: scope.context.is_in_policy,
         })
     }

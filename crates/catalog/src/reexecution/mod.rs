@@ -4,6 +4,8 @@
 //! conditions of the access check (`translation`, `set_operations`, `values`, `calls`), which also give the read set.
 
 mod calls;
+mod dependencies;
+mod renewal;
 mod resolution;
 mod set_operations;
 mod translation;
@@ -19,10 +21,11 @@ use muster_plan::{
 use serde::{Deserialize, Serialize};
 use sqlparser::tokenizer::Token;
 
-pub use self::resolution::Dependencies;
+pub use self::dependencies::Dependencies;
+pub use self::renewal::{Renewal, renew_executable};
 pub(crate) use self::resolution::{ResolvedStatement, resolve_query};
 use self::translation::{Context, Translator, create_block};
-use self::values::Value;
+use self::values::{PADDED_TYPE, Value};
 use crate::access::{References, Statement, check_resolved_access};
 use crate::annotations::{REPLACES_POLICIES, SPARE_ROWS};
 use crate::binder::{Block, CLOCK_LITERALS};
@@ -33,7 +36,7 @@ use crate::schema::{CLOCK_TABLE, ColumnDefault, Schema};
 use crate::source::tokenize;
 
 /// What a node needs to run a re-executed query. A deployment stores it, and devices do not receive it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ExecutableQuery {
     /// It takes the plan's first `parameter_count` parameters as texts, and returns the plan's result columns. If the
     /// query has a LIMIT, it returns one more row, and that limit as a further column.
@@ -47,6 +50,12 @@ pub struct ExecutableQuery {
     /// An argument can end a pattern of LIKE. If that is an escape character, PostgreSQL reports it only for a text
     /// that matches the rest, which would reveal the text.
     pub has_pattern_argument: bool,
+    /// Present if a later deployment has compiled the query to another plan.
+    #[serde(default)]
+    pub renewal: Option<Box<Renewal>>,
+    /// Why a later deployment could not compile it.
+    #[serde(default)]
+    pub refusal: Option<String>,
 }
 
 pub(crate) struct ReexecutedQuery {
@@ -63,20 +72,29 @@ pub(crate) fn compile_reexecuted_query<'a>(
     definition: &ParsedDefinition,
     references: &mut References<'a>,
 ) -> Option<Result<ReexecutedQuery>> {
+    compile_columns(schema, definition, None, references)
+}
+
+/// The result has only the columns `column_names`, if these are given.
+fn compile_columns<'a>(
+    schema: &'a Schema,
+    definition: &ParsedDefinition,
+    column_names: Option<&[&str]>,
+    references: &mut References<'a>,
+) -> Option<Result<ReexecutedQuery>> {
     let text = &definition.statements[0].0;
     let answer = schema.probes.resolve_query(&text.sql, definition.annotations.role.as_deref())?;
     let refuse = |objection| Problem::new(text.get_line(0), objection, "");
-    Some(
-        answer
-            .map_err(refuse)
-            .and_then(|statement| compile_statement(schema, definition, &statement, references)),
-    )
+    Some(answer.map_err(refuse).and_then(|statement| {
+        compile_statement(schema, definition, &statement, column_names, references)
+    }))
 }
 
 fn compile_statement<'a>(
     schema: &'a Schema,
     definition: &ParsedDefinition,
     resolved: &ResolvedStatement,
+    column_names: Option<&[&str]>,
     references: &mut References<'a>,
 ) -> Result<ReexecutedQuery> {
     let (text, annotations) = (&definition.statements[0].0, &definition.annotations);
@@ -106,9 +124,21 @@ fn compile_statement<'a>(
     if reads.is_empty() {
         return Err(Problem::new(line, "the query reads no table", "select columns from a table"));
     }
+    let find_index = |name: &&str| {
+        let index = resolved.columns.iter().position(|column| column.0 == *name);
+        index.ok_or_else(|| Problem::new(line, format!("the result has no column {name}"), ""))
+    };
+    let indexes = match column_names {
+        Some(names) => names.iter().map(find_index).collect::<Result<_>>()?,
+        None => Vec::from_iter(0..resolved.columns.len()),
+    };
+    let (values, result_columns): (Vec<_>, Vec<_>) = indexes
+        .iter()
+        .map(|&index| (values[index].clone(), resolved.columns[index].clone()))
+        .unzip();
     let mut names = Vec::new();
     let mut columns = Vec::new();
-    for ((name, value_type), value) in resolved.columns.iter().zip(&values) {
+    for ((name, value_type), value) in result_columns.iter().zip(&values) {
         let name =
             check_name(Some(name.clone()).filter(|name| name != "?column?"), &mut names, line)?;
         columns.push(Column {
@@ -117,7 +147,12 @@ fn compile_statement<'a>(
             is_nullable: value.is_nullable,
         });
     }
-    let origins = list_origins(&translator, &values, &resolved.columns);
+    let origins = list_origins(&translator, &values, &result_columns);
+    let mut dependencies = resolved.dependencies.clone();
+    dependencies.retain_columns(translator.used_columns.iter().flat_map(|(&relation, columns)| {
+        let table = translator.relations[relation].table;
+        columns.iter().map(move |&column| (table.name.to_sql(), &*table.columns[column].name))
+    }));
 
     let Translator {
         parameters,
@@ -157,12 +192,14 @@ fn compile_statement<'a>(
         cause: String::new(),
     };
     let executable = ExecutableQuery {
-        sql: create_executable_sql(resolved),
+        sql: create_executable_sql(resolved, &indexes),
         parameter_count: statement_parameters.len(),
         settings: resolved.settings.clone(),
-        dependencies: resolved.dependencies.clone(),
+        dependencies,
         has_hidden_reads: effects.has_hidden_reads,
         has_pattern_argument: effects.has_pattern_argument,
+        renewal: None,
+        refusal: None,
     };
     let plan =
         QueryPlan::create_reexecuted(&definition.source.name, parameters, columns, reexecution);
@@ -208,8 +245,8 @@ fn get_device_type(value_type: &Type) -> Type {
     }
 }
 
-/// A projection keeps the order of its subquery.
-fn create_executable_sql(resolved: &ResolvedStatement) -> String {
+/// It returns the result columns `indexes`. A projection keeps the order of its subquery.
+fn create_executable_sql(resolved: &ResolvedStatement, indexes: &[usize]) -> String {
     let (mut body, mut start) = (String::new(), 0);
     for (token, range) in tokenize(&resolved.sql).0 {
         if let Token::Placeholder(text) = &token.token
@@ -228,16 +265,23 @@ fn create_executable_sql(resolved: &ResolvedStatement) -> String {
         format!(", {limit}")
     });
     let names = Vec::from_iter((0..resolved.columns.len()).map(|index| format!("c{index}")));
-    let columns =
-        resolved.columns.iter().zip(&names).map(|((_, value_type), name)| match value_type {
+    let columns = indexes.iter().map(|&index| (&resolved.columns[index].1, &names[index])).map(
+        |(value_type, name)| match value_type {
             // A cast would not be the type's own text form.
             Type::Enum(_) | Type::Char(_) | Type::Other(_) => {
                 format!(
                     "CASE pg_catalog.num_nulls({name}) WHEN 0 THEN pg_catalog.concat({name}) END"
                 )
             }
+            // A cast of its elements would remove their padding.
+            Type::Array(element) if matches!(**element, Type::Char(_)) => {
+                format!("CAST(CAST({name} AS pg_catalog.text) AS pg_catalog.text[])")
+            }
+            // A sum becomes a numeric when its column is widened, and a direct cast would round its quotient.
+            Type::Int8 => format!("CAST(CAST({name} AS pg_catalog.text) AS pg_catalog.int8)"),
             _ => format!("CAST({name} AS {})", get_device_type(value_type).to_sql()),
-        });
+        },
+    );
     format!(
         "SELECT {}{limit_column} FROM ({body}) AS result ({})",
         Vec::from_iter(columns).join(", "),
@@ -279,7 +323,12 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
             // The change stream does not carry a generated column.
             let is_streamed =
                 columns.iter().all(|column| column.default != ColumnDefault::Generated);
+            // A whole row, and `*` in a text body, also have the columns that a migration adds.
+            let is_whole = columns.len() == relation.table.columns.len();
             let conjuncts = block.conjuncts.iter().chain(relation.left_join.iter().flatten());
+            let conjuncts = conjuncts.filter(|conjunct| {
+                !matches!(conjunct, Expr::Compare { comparison, .. } if comparison.operand_type == PADDED_TYPE)
+            });
             let equalities = conjuncts.flat_map(Expr::iter_equal_sides).filter_map(|sides| {
                 let (Expr::Column(column), &Expr::Parameter(parameter)) = sides else {
                     return None;
@@ -307,7 +356,7 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
             });
             reads.insert(TableRead {
                 table: relation.table.name.clone(),
-                columns: is_streamed
+                columns: (is_streamed && !is_whole)
                     .then(|| columns.iter().map(|column| column.name.clone()).collect()),
                 equalities: BTreeSet::from_iter(equalities).into_iter().collect(),
             });

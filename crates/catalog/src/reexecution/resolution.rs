@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{Name, QualifiedName, Type};
-use tokio_postgres::types::Type as PostgresType;
 use tokio_postgres::{Client, Error, GenericClient};
 
+use super::dependencies::{Dependencies, TextBody};
 use super::tree::Tree;
 use crate::probes::{SETTINGS_SQL, convert_type, get_name, read_objection};
 use crate::schema_loader::PRINT_SETTINGS_SQL;
@@ -31,12 +31,13 @@ const VOLATILITY_SQL: &str = "greatest(p.provolatile::text, (
 const JSON_CAST_SQL: &str = "(
     SELECT min(cast_function.proname::text) FROM pg_cast JOIN pg_proc AS cast_function ON cast_function.oid = castfunc
     WHERE castsource >= 16384 AND casttarget = 'json'::regtype AND cast_function.provolatile <> 'i')";
+const IS_INVOKER_SQL: &str = "EXISTS (
+    SELECT FROM pg_options_to_table(reloptions) WHERE CASE option_name WHEN 'security_invoker' THEN option_value::boolean END)";
 const RELATIONS_SQL: &str = "
     SELECT c.oid, nspname::text, relname::text,
            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum) AS column_names,
            (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1' AND relkind = 'v') AS view,
-           EXISTS (SELECT FROM pg_options_to_table(reloptions)
-                   WHERE CASE option_name WHEN 'security_invoker' THEN option_value::boolean END) AS is_invoker,
+           {is_invoker} AS is_invoker, relowner,
            ({has_policies}) IS TRUE AS has_policies, has_any_column_privilege(r.oid, c.oid, 'SELECT') IS TRUE AS is_readable,
            ARRAY(SELECT polqual::text {policies} AND polpermissive ORDER BY polname) AS permissive_policies,
            ARRAY(SELECT polqual::text {policies} AND NOT polpermissive ORDER BY polname) AS restrictive_policies
@@ -44,7 +45,7 @@ const RELATIONS_SQL: &str = "
     WHERE c.oid = ANY ($1)";
 const FUNCTIONS_SQL: &str = "
     SELECT p.oid, nspname::text, proname::text, (pg_identify_object(p.tableoid, p.oid, 0)).identity, {volatility} AS provolatile,
-           prosecdef, proargdefaults::text AS defaults, prosqlbody::text AS body, pronargs::int,
+           prosecdef, proowner, prosrc, proargdefaults::text AS defaults, prosqlbody::text AS body, pronargs::int,
            EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')) AS is_of_extension,
            (SELECT substr(setting, length('search_path=') + 1) FROM unnest(proconfig) AS setting
             WHERE starts_with(setting, 'search_path=')) AS search_path,
@@ -56,19 +57,10 @@ const FUNCTIONS_SQL: &str = "
 const BODY_SQL: &str = "
     SELECT prosqlbody::text, pg_get_function_sqlbody(oid) FROM pg_proc
     WHERE pronamespace = pg_my_temp_schema() AND proname::text = $1";
-/// What the analysis of a statement has read of the relations `$1` and the functions `$2`, for the role `$3`.
-const FINGERPRINT_SQL: &str = "
-    SELECT md5(concat(
-        ARRAY(SELECT concat_ws(' ', name, relrowsecurity, {has_policies},
-                  CASE relkind WHEN 'v' THEN concat(reloptions, pg_get_viewdef(c.oid)) END,
-                  ARRAY(SELECT concat(polpermissive, pg_get_expr(polqual, polrelid)) COLLATE \"C\" {policies} ORDER BY 1))
-              FROM unnest($1) WITH ORDINALITY AS names (name, number) LEFT JOIN pg_class AS c ON c.oid = to_regclass(name)
-              LEFT JOIN pg_roles AS r ON rolname::text = $3 ORDER BY number),
-        ARRAY(SELECT concat_ws(' ', name, {volatility}, prosecdef, CASE WHEN provolatile <> 'i' AND lanname = 'sql'
-                  THEN concat(prosrc, pg_get_function_sqlbody(p.oid), pg_get_function_arguments(p.oid), proconfig) END)
-              FROM unnest($2) WITH ORDINALITY AS names (name, number) LEFT JOIN pg_proc AS p ON p.oid = to_regprocedure(name)
-              LEFT JOIN pg_language AS l ON l.oid = prolang ORDER BY number),
-        {json_cast}))";
+/// The policies of the tables `$1` for each of the roles `$2` to which they apply.
+const OWNER_POLICIES_SQL: &str = "
+    SELECT c.oid, r.oid, ARRAY(SELECT polqual::text {policies} ORDER BY polname)
+    FROM pg_class AS c, pg_roles AS r WHERE c.oid = ANY ($1) AND r.oid = ANY ($2) AND {has_policies}";
 
 #[derive(Debug, Default)]
 pub(crate) struct ResolvedStatement {
@@ -96,6 +88,9 @@ pub(super) struct ResolvedRelation {
     pub view: Option<Tree>,
     /// It is a view whose tables are read with the privileges and policies of the current role.
     pub is_invoker: bool,
+    pub owner_id: u32,
+    /// By the owner of a view or a function of the statement: the policies that apply to that role.
+    pub owner_policies: BTreeMap<u32, Vec<Tree>>,
     /// These four are for the query's role.
     pub has_policies: bool,
     pub is_readable: bool,
@@ -111,45 +106,20 @@ pub(super) struct ResolvedFunction {
     pub is_volatile: bool,
     pub is_of_extension: bool,
     pub is_security_definer: bool,
+    pub owner_id: u32,
     /// The statements of an application's SQL function that is not immutable.
     pub statements: Option<Vec<Tree>>,
     /// PostgreSQL resolves the names of its body at each call.
     pub has_text_body: bool,
     pub defaults: Tree,
+    /// The identity, the source and the search path of a text body that PostgreSQL has analyzed.
+    text_body: Option<(String, String, Vec<String>)>,
 }
 
-/// The definitions on which the access check and the read set of a statement rest.
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Dependencies {
-    relations: Vec<String>,
-    functions: Vec<String>,
-    role: Option<String>,
-    fingerprint: String,
-}
-
-impl Dependencies {
-    /// Whether the definitions are those of the deployment. It changes settings until the end of the transaction.
-    pub async fn is_unchanged(&self, client: &Client) -> Result<bool, Error> {
-        Ok(self.read_fingerprint(client).await? == self.fingerprint)
-    }
-
-    async fn read_fingerprint(&self, client: &Client) -> Result<String, Error> {
-        let settings_sql = format!(
-            "SET LOCAL ROLE NONE; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL TimeZone = UTC; SELECT FROM {PRINT_SETTINGS_SQL}"
-        );
-        client.batch_execute(&settings_sql).await?;
-        let arguments = [
-            (&self.relations as _, PostgresType::TEXT_ARRAY),
-            (&self.functions as _, PostgresType::TEXT_ARRAY),
-            (&self.role as _, PostgresType::TEXT),
-        ];
-        Ok(client.query_typed_one(&expand_sql(FINGERPRINT_SQL), &arguments).await?.get(0))
-    }
-}
-
-fn expand_sql(sql: &str) -> String {
+pub(super) fn expand_sql(sql: &str) -> String {
     sql.replace("{has_policies}", HAS_POLICIES_SQL)
         .replace("{policies}", POLICIES_SQL)
+        .replace("{is_invoker}", IS_INVOKER_SQL)
         .replace("{volatility}", VOLATILITY_SQL)
         .replace("{json_cast}", JSON_CAST_SQL)
 }
@@ -209,9 +179,9 @@ async fn resolve_in_transaction(
         columns: columns.collect(),
         settings,
         mutable_json_cast: client.query_one(&format!("SELECT {JSON_CAST_SQL}"), &[]).await?.get(0),
-        dependencies: Dependencies { role: role.map(Into::into), ..Dependencies::default() },
         ..ResolvedStatement::default()
     };
+    statement.dependencies.role = role.map(Into::into);
     loop {
         let [relation_ids, function_ids, operator_ids] = statement.list_unresolved_ids();
         if relation_ids.is_empty() && function_ids.is_empty() {
@@ -229,8 +199,13 @@ async fn resolve_in_transaction(
         {
             return Ok(None);
         }
+        // Without a role, `row_security` is off, so PostgreSQL refuses a statement that a policy would filter.
+        if role.is_some() && !statement.add_owner_policies(client).await? {
+            return Ok(None);
+        }
     }
-    statement.dependencies.fingerprint = statement.dependencies.read_fingerprint(client).await?;
+    statement.dependencies.text_bodies = statement.list_text_bodies();
+    statement.dependencies.record_facts(client).await?;
     Ok(Some(statement))
 }
 
@@ -278,6 +253,7 @@ impl ResolvedStatement {
                 .iter()
                 .chain(&relation.permissive_policies)
                 .chain(&relation.restrictive_policies)
+                .chain(relation.owner_policies.values().flatten())
         });
         let function_trees = self
             .functions
@@ -328,6 +304,8 @@ impl ResolvedStatement {
                     .collect(),
                 view: view.flatten(),
                 is_invoker: row.get("is_invoker"),
+                owner_id: row.get("relowner"),
+                owner_policies: BTreeMap::new(),
                 has_policies: row.get("has_policies"),
                 is_readable: row.get("is_readable"),
                 permissive_policies,
@@ -337,6 +315,40 @@ impl ResolvedStatement {
             self.relations.insert(row.get("oid"), relation);
         }
         Ok(())
+    }
+
+    /// Returns whether their trees can be parsed.
+    async fn add_owner_policies(&mut self, client: &Client) -> Result<bool, Error> {
+        let views = self.relations.values().filter(|item| item.view.is_some() && !item.is_invoker);
+        let functions = self.functions.values().filter(|function| function.is_security_definer);
+        let owner_ids = Vec::from_iter(
+            views.map(|view| view.owner_id).chain(functions.map(|function| function.owner_id)),
+        );
+        let relation_ids = Vec::from_iter(self.relations.keys().copied());
+        for row in
+            client.query(&expand_sql(OWNER_POLICIES_SQL), &[&relation_ids, &owner_ids]).await?
+        {
+            let trees = row.get::<_, Vec<&str>>(2).into_iter().map(Tree::parse).collect();
+            let (Some(trees), Some(relation)) = (trees, self.relations.get_mut(&row.get(0))) else {
+                return Ok(false);
+            };
+            relation.owner_policies.insert(row.get(1), trees);
+        }
+        Ok(true)
+    }
+
+    fn list_text_bodies(&self) -> Vec<TextBody> {
+        let create_body = |function: &ResolvedFunction| {
+            let (identity, source, schemas) = function.text_body.clone()?;
+            let (statements, mut ids) = (function.statements.as_ref()?, BTreeSet::new());
+            for statement in statements {
+                statement.visit(&mut |node| ids.extend(node.get_number::<u32>("relid")));
+            }
+            let relations = ids.iter().filter_map(|id| self.relations.get(id));
+            let relations = relations.map(|item| (item.name.to_sql(), &item.column_names[..]));
+            Some(TextBody::new(identity, (&source, statements), schemas, relations))
+        };
+        self.functions.values().filter_map(create_body).collect()
     }
 
     async fn add_functions(
@@ -352,9 +364,16 @@ impl ResolvedStatement {
             let copy_sql = row
                 .get::<_, Option<&str>>("copy_sql")
                 .filter(|_| is_application && volatility != "i");
+            let mut text_body = None;
             if let Some(copy_sql) = copy_sql {
                 let search_path = row.get::<_, Option<&str>>("search_path").unwrap_or(search_path);
-                body = analyze_text_body(client, row.get("proname"), copy_sql, search_path).await?;
+                let schemas;
+                (body, schemas) =
+                    analyze_text_body(client, row.get("proname"), copy_sql, search_path)
+                        .await?
+                        .unzip();
+                text_body =
+                    schemas.map(|schemas| (row.get("identity"), row.get("prosrc"), schemas));
             }
             let Some(defaults) =
                 row.get::<_, Option<&str>>("defaults").map_or(Some(Tree::Null), Tree::parse)
@@ -368,11 +387,13 @@ impl ResolvedStatement {
                 is_volatile: volatility == "v",
                 is_of_extension: row.get("is_of_extension"),
                 is_security_definer: row.get("prosecdef"),
+                owner_id: row.get("proowner"),
                 statements: body
                     .filter(|_| is_application && volatility != "i")
                     .and_then(|text| parse_statements(&text)),
                 has_text_body: copy_sql.is_some(),
                 defaults,
+                text_body,
             };
             self.dependencies.functions.extend(is_application.then(|| row.get("identity")));
             self.functions.insert(id, function);
@@ -381,21 +402,25 @@ impl ResolvedStatement {
     }
 }
 
-/// The tree of a SQL function whose body is a text, unless PostgreSQL can only analyze that for a call.
+/// The tree and the search path of a SQL function whose body is a text, unless PostgreSQL can only analyze that for a call.
 async fn analyze_text_body(
     client: &impl GenericClient,
     name: &str,
     copy_sql: &str,
     search_path: &str,
-) -> Result<Option<String>, Error> {
+) -> Result<Option<(String, Vec<String>)>, Error> {
     client.batch_execute("SAVEPOINT function_copy").await?;
     let analyze = async {
         client
             .execute("SELECT pg_catalog.set_config('search_path', $1, true)", &[&search_path])
             .await?;
         client.execute(copy_sql, &[]).await?;
+        let schemas_sql = "SELECT ARRAY(SELECT name::text FROM pg_catalog.unnest(pg_catalog.current_schemas(true)) AS name
+                                        WHERE NOT pg_catalog.starts_with(name, 'pg_temp'))";
+        let schemas = client.query_one(schemas_sql, &[]).await?.get(0);
         client.batch_execute("SET LOCAL search_path = pg_catalog").await?;
-        Ok(client.query_one(BODY_SQL, &[&name]).await?.get(0))
+        let body: Option<String> = client.query_one(BODY_SQL, &[&name]).await?.get(0);
+        Ok(body.zip(Some(schemas)))
     };
     let result = analyze.await;
     client.batch_execute("ROLLBACK TO function_copy").await?;

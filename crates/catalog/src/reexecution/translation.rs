@@ -88,9 +88,10 @@ pub(super) struct Scope<'t> {
 pub(super) struct Context {
     /// The values of `$1` and the following parameters.
     pub arguments: Rc<[Value]>,
-    /// The tables are read as the owner of a function, or of a view.
-    pub is_in_definer_function: bool,
-    pub is_in_owner_view: bool,
+    /// The tables are read as this owner of a view, or else as this owner of a function.
+    pub view_owner_id: Option<u32>,
+    pub function_owner_id: Option<u32>,
+    pub is_in_text_body: bool,
     pub is_in_policy: bool,
 }
 
@@ -427,8 +428,8 @@ impl<'a, 't> Translator<'a, 't> {
             return Err(self.refuse("TABLESAMPLE gives other rows each time", "use a condition"));
         }
         let context = &scope.context;
-        let is_read_by_role =
-            self.has_role && !context.is_in_definer_function && !context.is_in_owner_view;
+        let owner_id = context.view_owner_id.or(context.function_owner_id);
+        let is_read_by_role = self.has_role && owner_id.is_none();
         if is_read_by_role && !resolved.is_readable {
             let message = format!("the query's role has no privilege to read {}", resolved.name);
             return Err(
@@ -436,7 +437,8 @@ impl<'a, 't> Translator<'a, 't> {
             );
         }
         if let Some(view) = &resolved.view {
-            let context = Context { is_in_owner_view: !resolved.is_invoker, ..context.clone() };
+            let view_owner_id = (!resolved.is_invoker).then_some(resolved.owner_id);
+            let context = Context { view_owner_id, is_in_text_body: false, ..context.clone() };
             return Ok(Entry {
                 columns: self.add_query(view, None, &context, block)?,
                 relation: None,
@@ -457,15 +459,21 @@ impl<'a, 't> Translator<'a, 't> {
             None => Value::create_unknown(),
         };
         let columns = Vec::from_iter(resolved.column_names.iter().map(|name| create_column(name)));
+        let policy_context =
+            Context { is_in_policy: true, is_in_text_body: false, ..context.clone() };
+        let policy_scope = Scope::new(&Tree::Null, None, policy_context);
+        policy_scope
+            .entries
+            .borrow_mut()
+            .insert(1, Entry { columns: columns.clone(), relation: Some(relation) });
         if is_read_by_role && table.has_row_security {
-            let policy_scope =
-                Scope::new(&Tree::Null, None, Context { is_in_policy: true, ..context.clone() });
-            policy_scope
-                .entries
-                .borrow_mut()
-                .insert(1, Entry { columns: columns.clone(), relation: Some(relation) });
             self.add_policies(relation, resolved, &policy_scope, block)?;
         }
+        // The result depends on what an owner's policies read, but they restrict nothing for the query's role.
+        let claim_read_count = self.effects.claim_read_count;
+        let owner_policies = owner_id.and_then(|id| resolved.owner_policies.get(&id));
+        self.translate_list(owner_policies.into_iter().flatten(), &policy_scope, block, &[])?;
+        self.effects.claim_read_count = claim_read_count;
         Ok(Entry { columns, relation: Some(relation) })
     }
 

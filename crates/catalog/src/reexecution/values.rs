@@ -23,6 +23,8 @@ const IMPLICIT_CAST: &str = "2";
 const IS_NULL: &str = "0";
 const IS_TRUE: &str = "0";
 const BPCHAR_OID: &str = "1042";
+const BPCHAR_EQUALITY_OID: &str = "1048";
+pub(super) const PADDED_TYPE: Type = Type::Char(0);
 /// The `op` of `current_role`. Those before it are dates and times.
 const FIRST_SESSION_VALUE: u32 = 9;
 
@@ -98,13 +100,27 @@ fn create_unknown_expr() -> Expr {
     Expr::Literal(muster_plan::Value::Unknown, Type::Bool)
 }
 
-/// The access check reads only the operator and the determinism of a comparison.
-fn create_equality() -> Comparison {
+/// The access check reads only the operator and the determinism of a comparison. Its type is
+/// [`PADDED_TYPE`] if the operator ignores trailing spaces.
+fn create_equality(node: &Tree) -> Comparison {
+    let is_padded = node.get_text("opfuncid") == BPCHAR_EQUALITY_OID;
     Comparison {
         operator: CompareOperator::Equal,
-        operand_type: Type::Int8,
+        operand_type: if is_padded { PADDED_TYPE } else { Type::Int8 },
         collation: Collation::C,
     }
+}
+
+/// Whether the input function of the type in `field` of `node` may accept a word such as `now` or `today`.
+fn may_parse_clock(node: &Tree, field: &str) -> bool {
+    let value_type = node.get_number(field).and_then(|id| Type::from_oid(id, -1));
+    // A constant of another type that is passed by value, such as an enum, has no time in it.
+    value_type.map_or(!node.is_true("constbyval"), |value_type| {
+        matches!(
+            value_type.get_scalar_type(),
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz
+        )
+    })
 }
 
 impl<'t> Translator<'_, 't> {
@@ -170,7 +186,11 @@ impl<'t> Translator<'_, 't> {
                     .and_then(|number| values.get(number.checked_sub(1)?));
                 return value.cloned().ok_or_else(|| self.refuse_form());
             }
+            "COERCEVIAIO" => self.effects.reads_clock |= may_parse_clock(node, "resulttype"),
             "CONST" if !node.is_true("constisnull") => {
+                // PostgreSQL parses the literals of a text body at each call.
+                self.effects.reads_clock |=
+                    scope.context.is_in_text_body && may_parse_clock(node, "consttype");
                 // Only equal constants have equal texts.
                 let text = format!("{:?}", node.get_field("constvalue"));
                 let expr =
@@ -382,7 +402,7 @@ impl<'t> Translator<'_, 't> {
                 self.check_guard(&value)?;
                 let create_match = |right: &Value| {
                     let (comparison, left, other) =
-                        (create_equality(), operands[0].expr.clone(), right.expr.clone());
+                        (create_equality(node), operands[0].expr.clone(), right.expr.clone());
                     match (node.get_kind(), operator) {
                         _ if !operands[0].is_term() || !right.is_term() => create_unknown_expr(),
                         (_, "&&") => {

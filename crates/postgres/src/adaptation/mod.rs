@@ -78,6 +78,8 @@ impl Deployments {
 #[derive(Debug, Default)]
 pub struct Adaptations {
     version: String,
+    /// The number of the last deployment.
+    pub(crate) deployment: Option<i64>,
     /// By the id of a deployed query.
     declarations: HashMap<DefinitionId, Declarations>,
     /// The version and the facts of each table. A fetch that finds that version gets no others.
@@ -120,7 +122,7 @@ impl Adaptations {
         for row in client.query(ENUMS_SQL, &[]).await? {
             enum_types.push(row.try_get::<_, Json<TypeDescription>>(0)?.0.to_type());
         }
-        let sql = "SELECT id, collations, retired_deployment IS DISTINCT FROM deployment, source -> 'executables' FROM muster.catalogs";
+        let sql = "SELECT id, collations, retired_deployment IS DISTINCT FROM deployment, source -> 'executables', deployment::bigint FROM muster.catalogs";
         let rows = client.query(sql, &[]).await?;
         let sql = "SELECT ARRAY(SELECT id FROM muster.definitions WHERE decision = 'retire')";
         let retired = client.query_one(sql, &[]).await?;
@@ -130,24 +132,26 @@ impl Adaptations {
         // It follows the facts, so it sees the overloads of their versions.
         let mut overload_problems = overloads::find_problems(client, catalogs).await?;
         let get_facts = |name: &QualifiedName| Some(&tables.get(name)?.1);
-        let mut adaptations = Self { version, declarations, ..Self::default() };
+        let find_row =
+            |catalog: &Catalog| rows.iter().find(|row| row.get::<_, &[u8]>(0) == catalog.id.0);
+        let deployment = rows.iter().map(|row| row.get(4)).max();
+        let mut adaptations = Self { version, deployment, declarations, ..Self::default() };
         for catalog in catalogs {
             for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
                 let columns = plans::list_device_columns(catalog, plan);
                 adaptations.device_columns.entry(plan.id).or_default().extend(columns);
             }
-        }
-        for catalog in catalogs {
-            let Some(row) = rows.iter().find(|row| row.get::<_, &[u8]>(0) == catalog.id.0) else {
-                continue;
-            };
-            let Json::<Vec<CompiledCollation>>(compiled) = row.try_get(1)?;
+            let Some(row) = find_row(catalog) else { continue };
             let executables: Option<Json<BTreeMap<String, ExecutableQuery>>> = row.try_get(3)?;
             for (name, executable) in executables.into_iter().flat_map(|json| json.0) {
                 adaptations
                     .executables
                     .extend(catalog.find_query(&name).map(|plan| (plan.id, executable)));
             }
+        }
+        for catalog in catalogs {
+            let Some(row) = find_row(catalog) else { continue };
+            let Json::<Vec<CompiledCollation>>(compiled) = row.try_get(1)?;
             // The newest deployment of a query has shown that its SQL still gives that plan.
             for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
                 let requirements = collations::list_requirements(catalog, plan, &compiled);
@@ -161,10 +165,15 @@ impl Adaptations {
             }
             let mut problems = references.find_problems(catalog, &get_facts);
             problems.extend(overload_problems.by_catalog.remove(&catalog.id).unwrap_or_default());
-            let columns = &adaptations.device_columns;
-            let Some(adapted) =
-                plans::adapt_catalog(catalog, &problems, &enum_types, columns, get_facts)
-            else {
+            let (columns, executables) = (&adaptations.device_columns, &adaptations.executables);
+            let Some(adapted) = plans::adapt_catalog(
+                catalog,
+                &problems,
+                &enum_types,
+                columns,
+                executables,
+                get_facts,
+            ) else {
                 continue;
             };
             let pairs = catalog.queries.iter().zip(&adapted.queries);
@@ -233,11 +242,17 @@ impl Adaptations {
     }
 
     /// The statement of the re-executed query `plan`, or why it must not run.
-    pub(crate) fn get_executable(&self, plan: &QueryPlan) -> Result<&ExecutableQuery, String> {
-        self.problems.get(&plan.id).cloned().map_or(Ok(()), Err)?;
-        self.executables
-            .get(&plan.id)
-            .ok_or_else(|| "its deployment has no statement for it; run muster deploy".into())
+    pub(crate) fn get_executable(&self, plan: &QueryPlan) -> Result<&ExecutableQuery, Error> {
+        self.problems.get(&plan.id).cloned().map_or(Ok(()), Err).map_err(Error::QueryFailed)?;
+        let deployed_id = self.get_deployed_id(plan.id);
+        let executable = self.executables.get(&deployed_id).ok_or_else(|| {
+            Error::QueryFailed("its deployment has no statement for it; run muster deploy".into())
+        })?;
+        match &executable.renewal {
+            Some(renewal) if self.queries.contains_key(&plan.id) => Ok(&renewal.executable),
+            None if plan.id == deployed_id => Ok(executable),
+            _ => Err(Error::OutdatedPlan),
+        }
     }
 
     /// Fails unless `plan` is correct for `facts`, which are those of its source `index`.

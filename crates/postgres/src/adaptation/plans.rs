@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use muster_catalog::ExecutableQuery;
 use muster_plan::{
     Catalog, ColumnRef, ComposedQuery, DefinitionId, Expr, GroupValue, Name, Output, QualifiedName,
     QueryPlan, SortKey, Type,
@@ -39,12 +40,16 @@ pub(super) fn adapt_catalog<'a>(
     problems: &Problems,
     enum_types: &[Type],
     device_columns: &HashMap<DefinitionId, DeviceColumns>,
+    executables: &HashMap<DefinitionId, ExecutableQuery>,
     get_facts: impl Fn(&QualifiedName) -> Option<&'a TableFacts>,
 ) -> Option<Catalog> {
     let mut parents = HashMap::<DefinitionId, Adaptation>::default();
     for plan in catalog.queries.iter().filter(|plan| plan.parent.is_none()) {
         let mut adaptation =
             adapt_query(plan, enum_types, device_columns.get(&plan.id), &get_facts);
+        if let Some(renewal) = executables.get(&plan.id).and_then(|item| item.renewal.as_ref()) {
+            adaptation.plan = Some(assign_id(renewal.plan.clone()));
+        }
         // A right query of another catalog can have the same plan, so it fails under an id of its own.
         if let Some(problem) = problems.get(plan.get_definition_name()) {
             let adapted = adaptation.plan.get_or_insert_with(|| QueryPlan::clone(plan));

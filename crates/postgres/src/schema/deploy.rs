@@ -9,6 +9,7 @@ use tokio_postgres::{Client, Row};
 
 use super::captures::create_resumption_sql;
 use super::definitions::{Decision, DefinitionStates, create_states_sql};
+use super::renewals::Renewals;
 use super::{
     BEGIN_SQL, MIGRATIONS, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema,
     create_migration_sql, migrate_with_subscribers, read_version,
@@ -33,7 +34,8 @@ pub async fn deploy_with_decisions(
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<(), Error> {
     migrate_with_subscribers(client, &[], Some(catalog)).await?;
-    let tables = list_table_arguments(client, catalog).await?;
+    let renewals = Renewals::create(client, catalog, access, decisions).await?;
+    let tables = list_table_arguments(client, &renewals.catalog).await?;
     // A table that cannot be replicated fails the deployment before any is changed.
     let registration = format!("{PUBLICATION_SQL}SELECT {};", create_registration_sql(&tables));
     change_schema(client, |_| registration.clone()).await?;
@@ -45,7 +47,7 @@ pub async fn deploy_with_decisions(
     change_schema(client, |_| RECORD_SQL.to_owned()).await?;
     let states = DefinitionStates::load_for_deployment(client, access).await?;
     let sql = create_row_count_sql(client, catalog).await?
-        + &create_catalog_sql(catalog, &states, decisions);
+        + &create_catalog_sql(catalog, &states, decisions, &renewals);
     change_schema(client, |_| sql.clone()).await?;
     let sql = "SELECT FROM pg_event_trigger WHERE evtname = 'muster_repair'";
     if client.query_opt(sql, &[]).await?.is_none() {
@@ -74,13 +76,15 @@ pub async fn create_deployment_sql(
             create_migration_sql(version, &create_push_upgrade_sql(client, Some(catalog)).await?)
         }
     };
+    let renewals = Renewals::create(client, catalog, access, decisions).await?;
     Ok(format!(
         "BEGIN;\n{BEGIN_SQL}\n{upgrade_sql}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
-        create_publishing_sql(&list_table_arguments(client, catalog).await?),
+        create_publishing_sql(&list_table_arguments(client, &renewals.catalog).await?),
         create_catalog_sql(
             catalog,
             &DefinitionStates::load_for_deployment(client, access).await?,
-            decisions
+            decisions,
+            &renewals
         )
     ))
 }
@@ -124,6 +128,7 @@ fn create_catalog_sql(
     catalog: &Catalog,
     states: &DefinitionStates,
     decisions: &[(DefinitionId, Decision)],
+    renewals: &Renewals,
 ) -> String {
     format!(
         "{}\n{}{}INSERT INTO muster.catalogs (id, deployment, deployed_at, compiler_version, content, source)\n\
@@ -135,7 +140,7 @@ fn create_catalog_sql(
          SELECT muster.accept_load(), muster.record_policy_texts();\n\
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_resumption_sql(decisions) + &create_push_sql(catalog),
-        create_calls_sql(catalog),
+        create_calls_sql(&renewals.catalog) + &renewals.sql,
         states.create_recheck_sql() + &create_states_sql(catalog, decisions),
         u64::from_be_bytes(catalog.id.0),
         quote_literal(&String::from_utf8_lossy(&catalog.to_json())),

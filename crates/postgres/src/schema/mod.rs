@@ -7,6 +7,7 @@ mod facts;
 mod generated_columns;
 mod migration_check;
 mod privileges;
+mod renewals;
 mod requirements;
 mod subscribers;
 

@@ -1,5 +1,7 @@
 //! Finds the re-executed views whose results a change can affect.
 
+use std::borrow::Cow;
+
 use foldhash::{HashMap, HashSet};
 use muster_plan::{QualifiedName, QueryPlan, TableRead, Value, encode_equality_key};
 use muster_stream::{BulkChange, Change, Relation, RowSummary};
@@ -30,17 +32,18 @@ impl Watchers {
             let watchers = self.0.entry(read.table.clone()).or_default();
             let index =
                 watchers.iter().position(|watcher| watcher.read == *read).unwrap_or_else(|| {
-                    watchers.push(Watcher { read: read.clone(), views: HashMap::default() });
+                    watchers
+                        .push(Watcher { read: TableRead::clone(&read), views: HashMap::default() });
                     watchers.len() - 1
                 });
-            watchers[index].views.entry(create_view_key(read, parameters)).or_default().insert(id);
+            watchers[index].views.entry(create_view_key(&read, parameters)).or_default().insert(id);
         }
     }
 
     pub fn remove_view(&mut self, id: ViewId, plan: &QueryPlan, parameters: &[Value]) {
         for read in iter_reads(plan) {
             let Some(watchers) = self.0.get_mut(&read.table) else { continue };
-            let key = create_view_key(read, parameters);
+            let key = create_view_key(&read, parameters);
             for watcher in watchers.iter_mut().filter(|watcher| watcher.read == *read) {
                 if watcher
                     .views
@@ -79,13 +82,18 @@ impl Watchers {
     }
 }
 
-fn iter_reads(plan: &QueryPlan) -> impl Iterator<Item = &TableRead> {
-    plan.reexecution.iter().flat_map(|reexecution| &reexecution.reads)
+/// A deployment that replaces the statement of `plan` invalidates the virtual table of its result.
+fn iter_reads(plan: &QueryPlan) -> impl Iterator<Item = Cow<'_, TableRead>> {
+    let table = plan.sources[0].table.name.clone();
+    let reads = plan.reexecution.iter().flat_map(|reexecution| &reexecution.reads);
+    let result = TableRead { table, columns: None, equalities: Vec::new() };
+    reads.map(Cow::Borrowed).chain([Cow::Owned(result)])
 }
 
 /// Whether `change` can affect the result of `plan` for `parameters`.
 pub(super) fn is_affected(plan: &QueryPlan, parameters: &[Value], change: &Change) -> bool {
     iter_reads(plan).filter(|read| read.table == *change.get_table()).any(|read| {
+        let read = &*read;
         match find_touched_rows(read, change) {
             Touched::Keys(keys) => keys.contains(&create_view_key(read, parameters)),
             Touched::Summarized(summary, columns) => {
