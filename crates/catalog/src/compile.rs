@@ -116,7 +116,11 @@ impl<'a> Compiler<'a> {
                 schema.probes.unmaintainable_queries.lock().unwrap().get(&source.name).cloned();
             let result = known_cause.map_or(result, Err).or_else(|problem| {
                 compiler.discard_query(&source.name, references, statement_count);
-                compiler.add_reexecuted_query(source, problem)
+                if problem.is_final {
+                    Err(problem)
+                } else {
+                    compiler.add_reexecuted_query(source, problem)
+                }
             });
             compiler.report_result(QUERIES_FILE, source, result);
         }
@@ -405,7 +409,12 @@ impl<'a> Compiler<'a> {
                 compile_query(self.schema, definition, select, None, &mut self.references)
             };
         if result.is_ok() || !may_need_composition(select) {
-            return Ok(vec![result?]);
+            // PostgreSQL may read a table for a policy, which a node may not without a restriction.
+            let has_policies = definition.annotations.role.is_some();
+            return result.map(|query| vec![query]).map_err(|problem| Problem {
+                is_final: problem.exemption.is_some() && !has_policies,
+                ..problem
+            });
         }
         let CompiledComposition { query, parts, result } =
             compile_composed_query(self.schema, definition, &mut self.references)?;

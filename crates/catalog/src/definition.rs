@@ -31,6 +31,8 @@ pub(crate) struct ParsedDefinition {
     pub policy_tables: Vec<QualifiedName>,
     /// The indexes of the parameters that are read as PostgreSQL reads a token.
     pub policy_claims: Vec<usize>,
+    /// See [`Access::policy_claims`].
+    pub claims_in_policies: Vec<usize>,
 }
 
 impl ParsedDefinition {
@@ -98,6 +100,7 @@ impl ParsedDefinition {
             access_rules: AccessRules::default(),
             policy_tables: Vec::new(),
             policy_claims: Vec::new(),
+            claims_in_policies: Vec::new(),
         })
     }
 
@@ -129,6 +132,7 @@ impl ParsedDefinition {
             annotations: &self.annotations,
             claims,
             policy_tables: &self.policy_tables,
+            policy_claims: &self.claims_in_policies,
             rules: self.access_rules,
             is_under_role: self.annotations.role.is_some() && self.is_mutation,
         }

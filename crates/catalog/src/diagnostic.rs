@@ -50,6 +50,8 @@ pub(crate) struct Problem {
     pub exemption: Option<String>,
     /// The line of `access.conf` that removes the problem, if it is true.
     pub declaration: Option<String>,
+    /// It is the access check's verdict on the whole statement, so no other way to run that is tried.
+    pub is_final: bool,
 }
 
 pub(crate) type Result<T, E = Problem> = std::result::Result<T, E>;
@@ -63,6 +65,7 @@ impl Problem {
             is_unsupported: false,
             exemption: None,
             declaration: None,
+            is_final: false,
         }
     }
 

@@ -22,14 +22,16 @@ pub use self::captured_names::list_shadowing_columns;
 pub(crate) use self::parameter_types::check_parameter_types;
 pub(crate) use self::subject::parse_mutation;
 use self::target_rows::{TargetRows, classify_target_rows, has_version_guard};
-use crate::access::{self, FreeValue, References, Write, check_guard_order, check_mutation_access};
+use crate::access::{
+    self, References, Write, check_guard_order, check_mutation_access, check_mutation_references,
+};
 use crate::annotations::{DeclaredRows, ELSE_REJECT, format_identifier};
 use crate::binder::{
     Binder, Block, Mode, Typed, check_table_is_streamed, create_missing_column_problem,
 };
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Problem, Result};
-use crate::expr_tree::{contains_unknown, reads_rows};
+use crate::expr_tree::contains_unknown;
 use crate::schema::{ColumnDefault, Schema, TableKind};
 use crate::source::StatementText;
 use crate::syntax::{self, FromItem, Node, NodeKind, Select, SelectItem, parse_expression};
@@ -68,13 +70,14 @@ struct BoundValue<'n> {
 pub(crate) struct CompiledMutation<'a> {
     /// Its id is not assigned yet.
     pub plan: MutationPlan,
-    free_values: Vec<FreeValue<'a>>,
+    definition: ParsedDefinition,
+    writes: Vec<Write<'a>>,
 }
 
 impl<'a> CompiledMutation<'a> {
     /// Completes the access check, once `references` has those of every definition.
     pub fn check_references(&self, references: &References<'a>) -> Result<()> {
-        self.free_values.iter().try_for_each(|value| value.check_references(references))
+        check_mutation_references(&self.definition.get_access(), &self.writes, references)
     }
 }
 
@@ -141,7 +144,7 @@ pub(crate) fn compile_mutation<'a>(
     }
     let relations: Vec<_> = writes.iter().flat_map(|write| &write.statement.relations).collect();
     definition.check_annotations(&relations)?;
-    let free_values = check_mutation_access(&definition.get_access(), &writes, references)?;
+    check_mutation_access(&definition.get_access(), &writes, references)?;
     for (text, _) in definition.statements.iter().filter(|_| !definition.annotations.is_public) {
         check_guard_order(text, &parameters)?;
     }
@@ -162,7 +165,7 @@ pub(crate) fn compile_mutation<'a>(
         calls: Vec::new(),
     };
     device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;
-    Ok(CompiledMutation { plan, free_values })
+    Ok(CompiledMutation { plan, definition: definition.clone(), writes })
 }
 
 /// PostgreSQL can run a subquery in FROM before any condition outside it has excluded a row.
@@ -376,7 +379,7 @@ fn bind_insert(
 ) -> Result<Block> {
     binder.add_relation(target)?;
     let mut block = binder.open_block(&source.from, source.condition.as_ref())?;
-    binder.possible_aggregate_count = 0;
+    (binder.possible_aggregate_count, binder.may_aggregate_outer_rows) = (0, false);
     let mut values = Vec::new();
     for item in &source.items {
         match item {
@@ -399,9 +402,16 @@ fn bind_insert(
         }
     }
     // An aggregate has a row even if WHERE matches none, so such a WHERE guards nothing.
-    let reads_row = values.iter().flatten().any(|value| reads_rows(&value.typed.expr));
-    let may_aggregate = (binder.possible_aggregate_count > 0 || source.may_group()) && !reads_row;
-    if may_aggregate {
+    // A column outside an aggregate proves that each result has a row, unless ROLLUP or the like adds a total.
+    let has_column = values.iter().flatten().any(|value| value.typed.expr.has_column());
+    let may_have_total = source.group_by.iter().any(|item| match &item.kind {
+        NodeKind::Call(name, _) => name == "rollup" || name == "cube",
+        kind => matches!(kind, NodeKind::Unsupported(_)),
+    });
+    let may_aggregate = binder.possible_aggregate_count > 0
+        || binder.may_aggregate_outer_rows
+        || source.may_group();
+    if may_have_total || (may_aggregate && !has_column) {
         let guard = Block { relations: block.relations.clone(), conjuncts: Vec::new() };
         binder.blocks.push(std::mem::replace(&mut block, guard));
     }

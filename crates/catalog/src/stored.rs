@@ -249,8 +249,14 @@ fn check_query<'a>(
                 .any(|table| table.compiled.is_some())
     });
     let policy_tables = &Vec::from_iter(tables.map(|table| table.name.clone()));
-    let access =
-        Access { annotations: &annotations, claims, policy_tables, is_under_role: false, rules };
+    let access = Access {
+        annotations: &annotations,
+        claims,
+        policy_tables,
+        policy_claims: &[],
+        is_under_role: false,
+        rules,
+    };
     check_query_access(&access, &statement, 0, references)
 }
 
@@ -314,6 +320,9 @@ fn restore_statement<'a>(schema: &'a Schema, plan: &QueryPlan) -> Option<Stateme
         excluded: None,
         generated,
         unordered_columns,
+        opaque_parameters: BTreeSet::new(),
+        exempt_relations: BTreeSet::new(),
+        owner_relations: BTreeSet::new(),
         parameter_types: plan
             .parameters
             .iter()

@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use muster_plan::{ColumnRef, CompareOperator, Expr, Function, Type};
 
+use super::Access;
 use super::injectivity::{find_injective_parameter, has_inexact_equality};
 use super::links::{are_unrelated, can_link, find_link, list_ancestors};
 use super::references::{References, TableColumn};
@@ -31,6 +32,12 @@ pub(crate) struct Statement<'a> {
     /// The columns whose casts `order_guards` cannot place before another condition that can fail.
     pub unordered_columns: BTreeSet<ColumnRef>,
     pub parameter_types: Vec<Option<Type>>,
+    /// The parameters that can be in a condition on a row which the analysis sees only as `Unknown`.
+    pub opaque_parameters: BTreeSet<usize>,
+    /// The relations that a policy reads, or restricts by a claim.
+    pub exempt_relations: BTreeSet<usize>,
+    /// The relations that are read as the owner of a view or a function, and so without the role's policies.
+    pub owner_relations: BTreeSet<usize>,
 }
 
 /// Which restricted row a value is read from.
@@ -110,10 +117,12 @@ pub(super) struct Facts<'a> {
     /// The indexes of the parameters that come from the token.
     pub claims: Vec<usize>,
     pub claim_names: Rc<[String]>,
+    /// See [`Access::policy_claims`].
+    pub policy_claims: Rc<[usize]>,
     pub relations: BTreeSet<usize>,
     /// A condition such as `:auth_role = 'dispatcher'` grants every row to the tokens that meet it.
     pub has_role: bool,
-    /// The statement is a subquery of one that a claim restricts.
+    /// A condition of the statement, or of one around it, relates a claim to a row.
     pub is_beside_claim: bool,
     /// The columns that equal a claim.
     pub claim_columns: BTreeSet<ColumnRef>,
@@ -124,6 +133,8 @@ pub(super) struct Facts<'a> {
     pub partial_links: BTreeSet<(ColumnRef, RowSource, TableColumn<'a>)>,
     /// The rows that `access.conf` declares public count as restricted, which suffices for reading them.
     pub accepts_public_rows: bool,
+    /// See [`References::list_public_references`].
+    pub public_references: Rc<[TableColumn<'a>]>,
     /// The relation whose LEFT JOIN has the condition that is being assumed.
     pub joined_relation: Option<usize>,
     /// The statement of a mutation whose relations these are.
@@ -135,6 +146,12 @@ pub(super) struct Facts<'a> {
 impl<'a> Facts<'a> {
     pub fn has_relation(&self, relation: usize) -> bool {
         self.has_role || self.relations.contains(&relation)
+    }
+
+    /// Whether a condition on `expr` alone is a role.
+    fn is_role(&self, expr: &Expr) -> bool {
+        matches!(get_term(expr), Some(Term::Parameter(index))
+            if self.parameters.get(&index) == Some(&Origin::Claim) && !self.policy_claims.contains(&index))
     }
 
     fn is_fixed(&self, column: ColumnRef) -> bool {
@@ -199,15 +216,23 @@ pub(super) fn get_term(expr: &Expr) -> Option<Term> {
         Expr::Column(column) => Some(Term::Column(*column)),
         Expr::Cast { operand, to, .. } if *to != Type::Bool => get_term(operand),
         Expr::Call { function, arguments, .. } => match (function, arguments.as_slice()) {
-            (Function::MakeArray | Function::Lower | Function::Upper, [operand])
-            | (Function::JsonGetText, [operand, Expr::Literal(..)]) => get_term(operand),
+            (Function::MakeArray | Function::Lower | Function::Upper, [operand]) => {
+                get_term(operand)
+            }
+            (Function::JsonGetText, [operand, key]) if is_constant(key) => get_term(operand),
             _ => None,
         },
         _ => None,
     }
 }
 
+/// `Unknown` stands for any expression, such as an element of an argument.
+fn is_constant(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(..)) && !contains_unknown(expr)
+}
+
 pub(super) struct Analysis<'s, 'a> {
+    pub access: &'s Access<'s>,
     pub statement: &'s Statement<'a>,
     /// Whether a condition on a claim alone grants every row.
     pub accepts_roles: bool,
@@ -341,7 +366,9 @@ impl<'a> Analysis<'_, 'a> {
                 let branches = operands.iter().map(|operand| {
                     let mut branch = Facts { has_role: false, ..facts.clone() };
                     self.apply_condition(operand, &mut branch);
-                    branch.has_role &= branch.relations == facts.relations || facts.is_lenient;
+                    branch.has_role &= facts.is_lenient
+                        || (branch.relations == facts.relations
+                            && !self.statement.has_claim_test(operand, facts));
                     branch
                 });
                 if let Some(mut common) =
@@ -365,7 +392,7 @@ impl<'a> Analysis<'_, 'a> {
                     self.apply_null_test(column, facts);
                 }
             }
-            Expr::Parameter(_) => facts.has_role |= self.accepts_roles && is_claim(expr, facts),
+            Expr::Parameter(_) => facts.has_role |= self.accepts_roles && facts.is_role(expr),
             Expr::Compare { comparison, left, right }
             | Expr::CompareArray { comparison, left, array: right, is_all: false }
                 if comparison.operator == CompareOperator::Equal =>
@@ -445,8 +472,8 @@ impl<'a> Analysis<'_, 'a> {
                     }
                     self.restrict_column(origin, column, facts);
                 }
-                None if matches!(to, Expr::Literal(..)) && !contains_unknown(to) => {
-                    facts.has_role |= self.accepts_roles && origin == Origin::Claim;
+                None if is_constant(to) => {
+                    facts.has_role |= self.accepts_roles && facts.is_role(from)
                 }
                 None => {}
             }
@@ -517,6 +544,9 @@ impl<'a> Analysis<'_, 'a> {
         };
         for (from, to) in link {
             self.references.add_link(from, to);
+            if self.access.relies_on_restriction(statement, column.source) {
+                self.references.add_granting_link(schema, from, to);
+            }
             self.add_type_column(from, facts);
             self.add_type_column(to, facts);
         }
@@ -574,8 +604,18 @@ impl<'a> Statement<'a> {
                 !facts.is_fixed(*column)
                     && !self.relations[column.source].table.has_unique_key_within(&indexes)
             }
-            _ => false,
+            Expr::Literal(..) => !is_constant(character),
+            other => matches!(other, Expr::Exists(_)),
         })
+    }
+
+    /// Whether `column` can refer to a row that `facts` do not cover, because every device may only read it.
+    pub(super) fn may_refer_to_public_row(&self, column: ColumnRef, facts: &Facts<'a>) -> bool {
+        let reference = self.get_table_column(column);
+        !facts.accepts_public_rows
+            && !facts.claim_columns.contains(&column)
+            && (facts.public_references.contains(&reference)
+                || self.schema.access.can_refer_to_public_row(self.schema, reference))
     }
 
     /// The type column on which an equality with `reference` relies.
@@ -613,6 +653,7 @@ impl<'a> Statement<'a> {
                     matches!(origin, Origin::NewKey(_)) || self.is_inexact_argument(index, facts);
                 (!needs_injectivity || find_injective_parameter(expr).is_some()).then_some(origin)
             }
+            Term::Column(column) if self.may_refer_to_public_row(column, facts) => None,
             Term::Column(column) => {
                 let (statement, relation) = (facts.statement_index, column.source);
                 let row = match facts.claim_columns.contains(&column) {
@@ -630,6 +671,6 @@ impl<'a> Statement<'a> {
     }
 }
 
-fn is_claim(expr: &Expr, facts: &Facts) -> bool {
+pub(super) fn is_claim(expr: &Expr, facts: &Facts) -> bool {
     matches!(expr, Expr::Parameter(index) if facts.parameters.get(index) == Some(&Origin::Claim))
 }

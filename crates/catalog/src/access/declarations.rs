@@ -8,6 +8,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
+use super::links::list_ancestors;
 use super::references::TableColumn;
 use crate::annotations::{ROLE, SPARE_ROWS, format_identifier};
 use crate::diagnostic::{Diagnostic, Problem, Result, Severity};
@@ -113,6 +114,27 @@ impl AccessDeclarations {
 
     pub(super) fn is_public_if_null(&self, column: TableColumn) -> bool {
         self.public_row_columns.iter().any(|name| *name == column)
+    }
+
+    /// Whether a foreign key from `column` can lead to a row that is public because of a NULL. A key that
+    /// includes the NULL cannot, and a link to `column` grants its row only with the parent.
+    pub(super) fn can_refer_to_public_row<'a>(
+        &self,
+        schema: &'a Schema,
+        column: TableColumn<'a>,
+    ) -> bool {
+        let has_public_parent = |child: TableColumn| {
+            child.table.iter_declared_foreign_keys().any(|key| {
+                key.columns.iter().any(|(name, _)| *name == child.get_schema().name)
+                    && self.public_row_columns.iter().any(|null| {
+                        null.table == key.referenced_table
+                            && key.columns.iter().all(|(_, name)| *name != null.name)
+                    })
+            })
+        };
+        self.has_public_rows()
+            && self.links.iter().flatten().all(|(_, to)| *to != column)
+            && list_ancestors(schema, column).into_iter().any(has_public_parent)
     }
 
     pub(super) fn has_link_from(&self, column: TableColumn) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::analysis::{Analysis, Facts, Statement};
-use super::{Access, References, check_relations};
+use super::{Access, References, Restriction, check_relations};
 use crate::diagnostic::Result;
 
 /// A relation that reads no table itself, such as the result of a UNION or of a subquery with a LIMIT. A
@@ -17,12 +17,11 @@ pub(crate) struct DerivedRelation {
     pub recursive_sources: Vec<usize>,
 }
 
-/// Like [`super::check_query_access`], for a statement with `derived` relations. It skips the `exempt` ones.
+/// Like [`super::check_query_access`], for a statement with `derived` relations.
 pub(crate) fn check_resolved_access<'a>(
     access: &Access,
     statement: &Statement<'a>,
     derived: &[DerivedRelation],
-    exempt: &BTreeSet<usize>,
     references: &mut References<'a>,
 ) -> Result<()> {
     if access.annotations.is_public {
@@ -31,12 +30,19 @@ pub(crate) fn check_resolved_access<'a>(
     let initial_facts = Facts { accepts_public_rows: true, ..access.create_facts() };
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
     let mut unused = References::default();
-    let mut analysis = Analysis { statement, accepts_roles: false, references: &mut unused };
-    let accepts_roles = find_restrictions(&mut analysis, &initial_facts, derived).1.is_empty();
-    let mut analysis = Analysis { statement, accepts_roles, references };
+    let mut analysis =
+        Analysis { access, statement, accepts_roles: false, references: &mut unused };
+    let (facts, restricted) = find_restrictions(&mut analysis, &initial_facts, derived);
+    let restriction = statement.classify_claim_tests(&facts);
+    // The outermost conditions of the SQL can be those of any block.
+    let accepts_roles = restricted.is_empty()
+        && restriction < Restriction::Claim
+        && !statement.iter_conditions().any(|item| statement.requires_claim_test(item, &facts));
+    let initial_facts = Facts { is_beside_claim: restriction > Restriction::None, ..initial_facts };
+    let mut analysis = Analysis { access, statement, accepts_roles, references };
     let (facts, mut restricted) = find_restrictions(&mut analysis, &initial_facts, derived);
-    restricted.extend(derived.iter().map(|item| item.relation).chain(exempt.iter().copied()));
-    check_relations(access, &analysis, &facts, &restricted, false)
+    restricted.extend(derived.iter().map(|item| item.relation));
+    check_relations(&analysis, &facts, &restricted, false)
 }
 
 /// Returns the facts of the outermost block, and the restricted relations.

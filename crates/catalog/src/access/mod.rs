@@ -12,6 +12,7 @@ mod derived;
 mod injectivity;
 mod links;
 mod references;
+mod roles;
 mod values;
 mod writes;
 
@@ -28,8 +29,7 @@ pub use self::declarations::{ACCESS_FILE, AccessDeclarations};
 pub(crate) use self::derived::{DerivedRelation, check_resolved_access};
 use self::links::suggest_link;
 pub(crate) use self::references::References;
-pub(crate) use self::values::FreeValue;
-pub(crate) use self::writes::{Write, check_mutation_access};
+pub(crate) use self::writes::{Write, check_mutation_access, check_mutation_references};
 use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
 use crate::binder::{Binder, Block, Relation};
 use crate::diagnostic::{Problem, Result};
@@ -45,15 +45,19 @@ pub(crate) struct Access<'d> {
     pub is_under_role: bool,
     /// The tables whose compiled policies read a claim, and so decide which rows a token gets.
     pub policy_tables: &'d [muster_plan::QualifiedName],
+    /// The claims that the policies read. They are no roles, because a policy restricts only its own table.
+    pub policy_claims: &'d [usize],
     pub rules: AccessRules,
 }
 
 /// What restricts the tables of a query, which limits what a role grants in its subqueries.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Restriction {
-    /// A role or an annotation grants every row.
+    /// Declarations or annotations grant every row.
     #[default]
     None,
+    /// A role grants every row.
+    Role,
     /// As in `tenant_id = :auth_tenant OR :auth_is_staff`. A role counts only as such an alternative.
     ClaimOrRole,
     /// A role grants nothing.
@@ -76,9 +80,35 @@ impl Access<'_> {
             parameters: claims.iter().map(|&index| (index, Origin::Claim)).collect(),
             claims,
             claim_names: names.into(),
+            policy_claims: self.policy_claims.into(),
             is_lenient: self.rules.is_lenient,
             ..Facts::default()
         }
+    }
+
+    /// Whether only its restriction keeps `statement` from other rows of its relation `index`.
+    fn relies_on_restriction(&self, statement: &Statement, index: usize) -> bool {
+        let relation = &statement.relations[index];
+        let has_policies = self.annotations.role.is_some()
+            && relation.table.has_row_security
+            && !self.annotations.replaced_policies.has_table(relation)
+            && !statement.owner_relations.contains(&index);
+        !has_policies && !self.is_exempt(statement, index)
+    }
+
+    /// Whether `statement` may read every row that it gets of its relation `index`, without a restriction.
+    fn is_exempt(&self, statement: &Statement, index: usize) -> bool {
+        let relation = &statement.relations[index];
+        // PostgreSQL applies the policies to a mutation that runs under a role.
+        let has_policies = self.is_under_role && relation.table.has_row_security;
+        let has_compiled_policies = self.policy_tables.contains(&relation.table.name)
+            && !self.annotations.replaced_policies.has_table(relation);
+        has_policies
+            || has_compiled_policies
+            || statement.excluded == Some(index)
+            || statement.exempt_relations.contains(&index)
+            || relation.table.name == crate::schema::CLOCK_TABLE.name
+            || self.annotations.unrestricted.has_table(relation)
     }
 }
 
@@ -114,6 +144,9 @@ impl<'a> Statement<'a> {
             subqueries: binder.blocks.clone(),
             block,
             excluded: None,
+            opaque_parameters: binder.opaque_parameters.clone(),
+            exempt_relations: BTreeSet::new(),
+            owner_relations: BTreeSet::new(),
         }
     }
 }
@@ -130,49 +163,44 @@ pub(crate) fn check_query_access<'a>(
     }
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
     let mut unused = References::default();
-    let mut analysis = Analysis { statement, accepts_roles: false, references: &mut unused };
+    let mut analysis =
+        Analysis { access, statement, accepts_roles: false, references: &mut unused };
     let initial_facts = Facts { accepts_public_rows: true, ..access.create_facts() };
     let facts = analysis.derive_facts(initial_facts.clone());
-    let has_claim = !facts.relations.is_empty();
+    let restricted = analysis.find_restricted_relations(&facts);
+    let needs_role = check_relations(&analysis, &facts, &restricted, false).is_err();
+    let claim_tests = statement.classify_claim_tests(&facts);
+    let has_claim = !facts.relations.is_empty() || claim_tests == Restriction::Claim;
     let accepts_roles = match access.rules.is_lenient {
         true => !facts.has_relation(root),
         false => !has_claim && access.rules.outer_restriction < Restriction::Claim,
     };
-    let mut analysis = Analysis { statement, accepts_roles, references };
-    let is_beside_claim = access.rules.outer_restriction > Restriction::None;
+    let mut analysis = Analysis { access, statement, accepts_roles, references };
+    let is_beside_claim = access.rules.outer_restriction.max(claim_tests) > Restriction::Role;
     let facts = analysis.derive_facts(Facts { is_beside_claim, ..initial_facts });
     let restricted = analysis.find_restricted_relations(&facts);
-    check_relations(access, &analysis, &facts, &restricted, false)?;
+    check_relations(&analysis, &facts, &restricted, false)?;
     Ok(match (has_claim, facts.relations.is_empty()) {
         (true, _) => Restriction::Claim,
         (false, false) => Restriction::ClaimOrRole,
+        (false, true) if needs_role && facts.has_role => Restriction::Role,
         (false, true) => Restriction::None,
     })
 }
 
 /// `analysis` has just found the `restricted` relations. Relation 0 is a mutation's target if `is_write`.
 fn check_relations<'a>(
-    access: &Access,
     analysis: &Analysis<'_, 'a>,
     facts: &Facts<'a>,
     restricted: &BTreeSet<usize>,
     is_write: bool,
 ) -> Result<()> {
-    let (statement, schema) = (analysis.statement, analysis.statement.schema);
+    let (access, statement, schema) =
+        (analysis.access, analysis.statement, analysis.statement.schema);
     let mut relations = statement.relations.iter().enumerate();
     let unrestricted = relations.find(|(index, relation)| {
-        // PostgreSQL applies the policies to a mutation that runs under a role.
-        let has_policies = access.is_under_role && relation.table.has_row_security;
-        let has_compiled_policies = access.policy_tables.contains(&relation.table.name)
-            && !access.annotations.replaced_policies.has_table(relation);
         let is_public = schema.access.is_public(relation.table) && !(is_write && *index == 0);
-        statement.excluded != Some(*index)
-            && !is_public
-            && relation.table.name != crate::schema::CLOCK_TABLE.name
-            && !has_policies
-            && !has_compiled_policies
-            && !restricted.contains(index)
-            && !access.annotations.unrestricted.has_table(relation)
+        !is_public && !restricted.contains(index) && !access.is_exempt(statement, *index)
     });
     let Some((index, relation)) = unrestricted else { return Ok(()) };
     let verb = if is_write && index == 0 { "write" } else { "read" };
@@ -183,14 +211,11 @@ fn check_relations<'a>(
     );
     let mut rewrite = format!(
         "require that a column of {table} equals an :auth_ parameter, or is linked to a restricted row, \
-         in every branch of an OR and in this or an earlier statement (a role grants nothing beside a claim)"
+         in every branch of an OR and in this or an earlier statement (a role grants nothing beside a claim, or if a policy reads it)"
     );
-    let blocks = statement.subqueries.iter().chain([&statement.block]);
-    let conjuncts = Vec::from_iter(blocks.flat_map(|block| &block.conjuncts));
-    let joins = statement.relations.iter().flat_map(|relation| relation.left_join.iter().flatten());
-    let mut columns = conjuncts.iter().copied().chain(joins).flat_map(collect_columns);
+    let mut columns = statement.iter_conditions().flat_map(collect_columns);
     rewrite.extend(columns.find_map(|column| format_type_fix(statement, facts, column)));
-    if conjuncts.iter().any(|conjunct| statement.can_fail(conjunct)) {
+    if statement.iter_conditions().any(|conjunct| statement.can_fail(conjunct)) {
         rewrite += ", and cast the claim instead of the column, as in data ->> 'team' = \
             CAST(CAST(:auth_team AS integer) AS text), since a cast could fail on another tenant's row";
     }

@@ -5,11 +5,11 @@
 //! follow from the conditions that restrict the definitions.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{QualifiedName, Type};
 
-use super::links::Equality;
+use super::links::{Equality, list_ancestors};
 use crate::schema::{ColumnSchema, Schema, TableSchema};
 use crate::syntax::{Node, NodeKind, parse_expression};
 
@@ -94,12 +94,24 @@ impl<'a> TableColumn<'a> {
     }
 }
 
+/// A mutation writes the value of `from` to `to`.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct ColumnCopy<'a> {
+    pub from: TableColumn<'a>,
+    pub to: TableColumn<'a>,
+    /// PostgreSQL applies policies to that write.
+    pub has_policies: bool,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct References<'a> {
     /// Each such column that has no foreign key for it, with the key that it refers to if known.
     columns: BTreeMap<(&'a QualifiedName, usize), Option<TableColumn<'a>>>,
-    /// `(from, to)`: a mutation writes the value of the first column to the second.
-    copies: Vec<(TableColumn<'a>, TableColumn<'a>)>,
+    /// The columns, with or without a foreign key, whose values give access to a table to which no policy applies.
+    granting_columns: BTreeSet<TableColumn<'a>>,
+    /// The foreign keys to which a mutation can write the key of a row that it may only read.
+    public_references: BTreeSet<TableColumn<'a>>,
+    copies: Vec<ColumnCopy<'a>>,
     /// The equalities that have not restricted a relation of the current statement, with its index.
     pub(super) missing_links: Vec<(usize, Vec<Equality<'a>>)>,
     /// The columns that the current definition compares with a claim, each with that claim's name.
@@ -134,11 +146,61 @@ impl<'a> References<'a> {
         }
     }
 
-    pub(super) fn add_copy(&mut self, from: TableColumn<'a>, to: TableColumn<'a>) {
-        // A device cannot make a key name another row, and a foreign key is checked by itself.
-        if !from.is_primary_key() && !from.has_foreign_key() {
-            self.copies.push((from, to));
+    /// Like [`Self::add_link`], for a row to which no policy applies.
+    pub(super) fn add_granting_link(
+        &mut self,
+        schema: &'a Schema,
+        from: TableColumn<'a>,
+        to: TableColumn<'a>,
+    ) {
+        // A new key has no rows that refer to it.
+        let is_own_key = (from.is_unique() && list_ancestors(schema, to).contains(&from))
+            || (from.is_primary_key() && !from.has_foreign_key() && !to.is_unique());
+        self.granting_columns.extend((!is_own_key).then_some(from));
+    }
+
+    pub(super) fn add_public_reference(&mut self, column: TableColumn<'a>) {
+        self.public_references.insert(column);
+    }
+
+    pub(super) fn add_copy(&mut self, copy: ColumnCopy<'a>) {
+        // A device cannot make a key name another row.
+        if !copy.from.is_primary_key() && !self.copies.contains(&copy) {
+            self.copies.push(copy);
         }
+    }
+
+    /// `columns`, and those that their values reach through the copies for which `is_followed` holds.
+    fn follow_copies(
+        &self,
+        mut columns: Vec<TableColumn<'a>>,
+        is_followed: impl Fn(&ColumnCopy) -> bool,
+    ) -> Vec<TableColumn<'a>> {
+        let mut index = 0;
+        while let Some(&column) = columns.get(index) {
+            for copy in self.copies.iter().filter(|copy| copy.from == column && is_followed(copy)) {
+                columns.extend((!columns.contains(&copy.to)).then_some(copy.to));
+            }
+            index += 1;
+        }
+        columns
+    }
+
+    /// The columns in which a mutation can store the key of a row that its device may read and not change.
+    pub(super) fn list_public_references(&self) -> Vec<TableColumn<'a>> {
+        self.follow_copies(Vec::from_iter(self.public_references.iter().copied()), |_| true)
+    }
+
+    /// Whether the value of `column` can give access to a row that no policy protects.
+    pub(super) fn is_granting(&self, column: TableColumn<'a>) -> bool {
+        let reached = self.follow_copies(vec![column], |_| true);
+        let is_trusted_copy = |copy: &ColumnCopy<'a>| {
+            !copy.has_policies
+                && reached.contains(&copy.from)
+                && (copy.to.has_foreign_key() || self.find_parent(copy.to).is_some())
+        };
+        reached.iter().any(|item| self.granting_columns.contains(item))
+            || self.copies.iter().any(is_trusted_copy)
     }
 
     fn add_column(&mut self, column: TableColumn<'a>, parent: Option<TableColumn<'a>>) {
@@ -148,6 +210,7 @@ impl<'a> References<'a> {
 
     pub(super) fn extend(&mut self, other: Self) {
         self.claim_comparisons.extend(other.claim_comparisons);
+        self.granting_columns.extend(other.granting_columns);
         for (identity, parent) in other.columns {
             let known = self.columns.entry(identity).or_default();
             *known = known.or(parent);
@@ -157,20 +220,11 @@ impl<'a> References<'a> {
     /// Returns `None` if no restriction relies on `column`, or on a column that it is copied to.
     /// Otherwise returns its parent key, if known.
     pub(super) fn find_parent(&self, column: TableColumn<'a>) -> Option<Option<TableColumn<'a>>> {
-        let mut reached = vec![column];
-        let mut index = 0;
-        while let Some(&candidate) = reached.get(index) {
-            if let Some(&parent) = self.columns.get(&candidate.get_identity()) {
-                return Some(parent);
-            }
-            if index > 0 && candidate.has_foreign_key() {
-                return Some(None);
-            }
-            for &(from, to) in &self.copies {
-                reached.extend((from == candidate && !reached.contains(&to)).then_some(to));
-            }
-            index += 1;
-        }
-        None
+        // A foreign key is checked by itself.
+        let is_followed = |copy: &ColumnCopy| !copy.has_policies && !copy.from.has_foreign_key();
+        self.follow_copies(vec![column], is_followed).into_iter().find_map(|item| {
+            let parent = self.columns.get(&item.get_identity()).copied();
+            parent.or((item != column && item.has_foreign_key()).then_some(None))
+        })
     }
 }

@@ -8,18 +8,20 @@ use muster_plan::{Action, ColumnRef, Expr, QualifiedName, Type, Value};
 use super::analysis::{Facts, Origin, RowSource};
 use super::injectivity::find_injective_parameter;
 use super::links::{Equality, find_link, list_ancestors, suggest_link};
-use super::references::{References, TableColumn};
+use super::references::{ColumnCopy, References, TableColumn};
 use super::writes::Write;
 use super::{Access, format_annotation_fix, format_exemption};
 use crate::annotations::{format_identifier, format_table_name};
 use crate::diagnostic::{Problem, Result};
-use crate::schema::ForeignKey;
+use crate::schema::{ForeignKey, Schema};
 
 /// A written value that the device chooses. It is refused if a restriction relies on its column.
-pub(crate) struct FreeValue<'a> {
+pub(super) struct FreeValue<'a> {
     column: TableColumn<'a>,
     /// The value is the key of a row that the mutation has inserted.
     new_key: Option<TableColumn<'a>>,
+    /// PostgreSQL applies policies to the write, so they decide who may store the value.
+    has_policies: bool,
     line: usize,
 }
 
@@ -60,6 +62,10 @@ impl<'a> Write<'a> {
                 Some(origin) => is_unrelated(*origin) || self.is_inexact_text(column, inner, facts),
             },
             Expr::Column(source) if reach.public_relations.contains(&source.source) => true,
+            // A row may keep its own reference.
+            Expr::Column(source) if self.statement.may_refer_to_public_row(*source, facts) => {
+                *source != ColumnRef { source: 0, column }
+            }
             // The row's own restriction is checked with its relation.
             Expr::Column(column) => is_unrelated(Origin::Column(
                 self.statement.get_table_column(*column),
@@ -73,7 +79,13 @@ impl<'a> Write<'a> {
     }
 
     /// Records each column whose value the statement copies to another, also through a parameter.
-    pub(super) fn record_copies(&self, facts: &Facts<'a>, references: &mut References<'a>) {
+    pub(super) fn record_copies(
+        &self,
+        access: &Access,
+        facts: &Facts<'a>,
+        references: &mut References<'a>,
+    ) {
+        let has_policies = self.has_policies(access);
         let mut add_copy = |from: TableColumn<'a>, to: TableColumn<'a>| {
             let is_key = from.table.primary_key.contains(&from.index);
             let is_recorded = match facts.is_lenient {
@@ -86,7 +98,7 @@ impl<'a> Write<'a> {
                 false => !list_ancestors(self.statement.schema, to).contains(&from),
             };
             if is_recorded {
-                references.add_copy(from, to);
+                references.add_copy(ColumnCopy { from, to, has_policies });
             }
         };
         for (column, value) in &self.values {
@@ -123,10 +135,11 @@ impl<'a> Write<'a> {
         access: &Access,
         writable: &Reach<'_, 'a>,
         readable: &Reach<'_, 'a>,
+        references: &mut References<'a>,
     ) -> Result<Vec<FreeValue<'a>>> {
         let (schema, target, facts) =
             (self.statement.schema, &self.statement.relations[0], writable.facts);
-        let values = self.values.iter();
+        let (values, has_policies) = (self.values.iter(), self.has_policies(access));
         // The exemption of a polymorphic reference includes its type.
         let exempt_columns = (0..target.table.columns.len())
             .filter(|&index| access.annotations.unrestricted.has_column(target, index))
@@ -138,7 +151,7 @@ impl<'a> Write<'a> {
             });
         let exempt_columns = Vec::from_iter(exempt_columns.flatten().map(|column| column.index));
         let values = values.filter(|(item, _)| !exempt_columns.contains(item));
-        let free_values: Vec<_> = (values
+        let mut free_values: Vec<_> = (values
             .filter(|(column, value)| self.is_chosen_by_device(*column, value, writable)))
         .map(|(column, value)| FreeValue {
             column: self.get_column(*column),
@@ -146,9 +159,21 @@ impl<'a> Write<'a> {
                 Some(Origin::NewKey(key)) => Some(key),
                 _ => None,
             },
+            has_policies,
             line: target.line,
         })
         .collect();
+        if has_policies {
+            // Another column of a composite key can leave only a choice among the device's own rows.
+            for key in target.table.iter_declared_foreign_keys().filter(|key| key.columns.len() > 1)
+            {
+                let free = Vec::from_iter(&free_values);
+                if self.find_unrestricted_column(key, &free, access, facts).is_none() {
+                    free_values.retain(|free| !free.is_in_key(key));
+                }
+            }
+            return Ok(free_values);
+        }
         for key in target.table.iter_declared_foreign_keys() {
             let parent = schema.tables.iter().find(|table| table.name == key.referenced_table);
             // A row may refer to a public one, unless a link would grant it to that row's readers.
@@ -161,11 +186,16 @@ impl<'a> Write<'a> {
                             self.is_chosen_by_device(*index, value, readable)
                         }))
             };
-            let free = Vec::from_iter(free_values.iter().filter(|free| !is_allowed(free)));
+            let (allowed, free): (Vec<_>, Vec<_>) = free_values.iter().partition(is_allowed);
+            if parent.is_some_and(|parent| !schema.access.is_public(parent)) {
+                for free in allowed.into_iter().filter(|free| free.is_in_key(key)) {
+                    references.add_public_reference(free.column);
+                }
+            }
             if let Some((column, equalities)) =
                 self.find_unrestricted_column(key, &free, access, facts)
             {
-                let value = FreeValue { column, new_key: None, line: target.line };
+                let value = FreeValue { column, new_key: None, has_policies, line: target.line };
                 let mut problem = value.create_problem(Some(&key.referenced_table));
                 suggest_link(schema, &equalities, &mut problem);
                 return Err(problem);
@@ -262,9 +292,20 @@ fn list_results(value: &Expr) -> Vec<&Expr> {
 }
 
 impl<'a> FreeValue<'a> {
+    fn is_in_key(&self, key: &ForeignKey) -> bool {
+        key.columns.iter().any(|(name, _)| *name == self.column.get_schema().name)
+    }
+
     /// `references` has those of every definition of the catalog.
-    pub fn check_references(&self, references: &References<'a>) -> Result<()> {
-        match (references.find_parent(self.column), self.new_key) {
+    pub fn check_references(&self, schema: &'a Schema, references: &References<'a>) -> Result<()> {
+        let parent = match self.has_policies {
+            true => references.is_granting(self.column).then(|| {
+                let mut ancestors = list_ancestors(schema, self.column).into_iter();
+                ancestors.nth(1).or(references.find_parent(self.column).flatten())
+            }),
+            false => references.find_parent(self.column),
+        };
+        match (parent, self.new_key) {
             (None, _) | (Some(None), Some(_)) => Ok(()),
             (Some(Some(parent)), Some(key)) if parent == key || self.column.refers_to(key) => {
                 Ok(())

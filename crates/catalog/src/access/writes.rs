@@ -1,6 +1,7 @@
 //! Checks the statements of a mutation together.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use muster_plan::{Action, Expr};
 
@@ -8,9 +9,10 @@ use super::analysis::{Analysis, Facts, Origin, Statement};
 use super::injectivity::find_injective_parameter;
 use super::references::{References, TableColumn};
 use super::values::{FreeValue, Reach};
-use super::{Access, check_relations};
+use super::{Access, Restriction, check_relations};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::contains_unknown;
+use crate::schema::TableKind;
 
 /// One statement of a mutation. Its target is relation 0.
 pub(crate) struct Write<'a> {
@@ -28,8 +30,27 @@ pub(crate) struct Write<'a> {
     pub line: usize,
 }
 
+/// Completes the check of a mutation, once `references` has those of every definition.
+pub(crate) fn check_mutation_references<'a>(
+    access: &Access,
+    writes: &[Write<'a>],
+    references: &References<'a>,
+) -> Result<()> {
+    let schema = writes[0].statement.schema;
+    let free_values = check_writes(access, writes, &mut references.clone())?;
+    free_values.iter().try_for_each(|value| value.check_references(schema, references))
+}
+
 /// Checks every table and foreign key of a mutation, and adds what it relies on to `references`.
 pub(crate) fn check_mutation_access<'a>(
+    access: &Access,
+    writes: &[Write<'a>],
+    references: &mut References<'a>,
+) -> Result<()> {
+    check_writes(access, writes, references).map(drop)
+}
+
+fn check_writes<'a>(
     access: &Access,
     writes: &[Write<'a>],
     references: &mut References<'a>,
@@ -38,45 +59,57 @@ pub(crate) fn check_mutation_access<'a>(
         return Ok(Vec::new());
     }
     // A role beside a tenant's claim is a role within that tenant, so it grants nothing by itself.
-    let (facts, _) = derive_facts(access, writes, &vec![false; writes.len()], false);
+    let public_references: Rc<[_]> = references.list_public_references().into();
+    let derive_facts = |restrictions: &[Restriction], accepts_public_rows| {
+        let public_references = public_references.clone();
+        let initial_facts =
+            Facts { accepts_public_rows, public_references, ..access.create_facts() };
+        derive_facts(access, writes, restrictions, &initial_facts)
+    };
+    let (facts, _) = derive_facts(&vec![Restriction::Claim; writes.len()], false);
     let is_restricted = |(write, facts): (&Write<'a>, &Facts<'a>)| match write.action {
         Action::Call => access.is_under_role || write.is_call_restricted(facts),
         _ => write.has_policies(access) || facts.has_relation(0),
     };
-    let has_claim = |index: usize| {
+    let find_restriction = |index: usize| {
         let (write, facts) = (&writes[index], &facts[index]);
         let mut arguments = write.arguments.iter().flatten();
-        is_restricted((write, facts))
+        let has_claim = is_restricted((write, facts))
             || !facts.relations.is_empty()
-            || arguments.any(|argument| write.statement.find_origin(argument, facts).is_some())
+            || arguments.any(|argument| write.statement.find_origin(argument, facts).is_some());
+        if has_claim { Restriction::Claim } else { write.statement.classify_claim_tests(facts) }
     };
     // The update of an upsert precedes its insert, and the two are one statement.
     let is_upsert = |index: usize| writes[index].statement.excluded.is_some();
-    let accepts_roles = Vec::from_iter((0..writes.len()).map(|index| {
+    let restrictions = Vec::from_iter((0..writes.len()).map(|index| {
         let first = index - usize::from(index > 0 && is_upsert(index - 1));
         match access.rules.is_lenient {
-            true => !writes.iter().zip(&facts).all(is_restricted),
-            false => !(first..=index + usize::from(is_upsert(index))).any(has_claim),
+            true if writes.iter().zip(&facts).all(is_restricted) => Restriction::Claim,
+            true => Restriction::None,
+            false => (first..=index + usize::from(is_upsert(index)))
+                .map(find_restriction)
+                .fold(Restriction::None, Ord::max),
         }
     }));
-    let (facts, new_references) = derive_facts(access, writes, &accepts_roles, false);
+    let (facts, new_references) = derive_facts(&restrictions, false);
     references.extend(new_references);
     // A mutation may read public rows, and may not change them.
     let mut read_facts = facts.clone();
     if writes.iter().any(|write| write.statement.schema.access.has_public_rows()) {
         let new_references;
-        (read_facts, new_references) = derive_facts(access, writes, &accepts_roles, true);
+        (read_facts, new_references) = derive_facts(&restrictions, true);
         references.extend(new_references);
     }
     let check_write = |index: usize| {
         let (write, facts, read_facts) = (&writes[index], &facts[index], &read_facts[index]);
         let statement = &write.statement;
-        let mut analysis = Analysis { statement, accepts_roles: accepts_roles[index], references };
+        let accepts_roles = restrictions[index] < Restriction::Claim;
+        let mut analysis = Analysis { access, statement, accepts_roles, references };
         let is_write = write.action != Action::Call;
         let writable = analysis.find_restricted_relations(facts);
         let mut readable = analysis.find_restricted_relations(read_facts);
         readable.retain(|relation| !is_write || *relation != 0 || writable.contains(relation));
-        check_relations(access, &analysis, facts, &readable, is_write)?;
+        check_relations(&analysis, facts, &readable, is_write)?;
         if write.action == Action::Call && !is_restricted((write, facts)) {
             let message =
                 "no claim restricts the call: every device can make it with any arguments";
@@ -85,10 +118,10 @@ pub(crate) fn check_mutation_access<'a>(
             let exemption = Some("-- access: public".to_owned());
             return Err(Problem { exemption, ..Problem::new(write.line, message, fix) });
         }
-        if facts.has_role || !is_write || write.has_policies(access) {
+        if facts.has_role || !is_write || (facts.is_lenient && write.has_policies(access)) {
             return Ok(Vec::new());
         }
-        write.record_copies(facts, references);
+        write.record_copies(access, facts, references);
         let public = (0..statement.relations.len()).filter(|&relation| {
             statement.schema.access.is_public(statement.relations[relation].table)
                 && !readable.contains(&relation)
@@ -98,6 +131,7 @@ pub(crate) fn check_mutation_access<'a>(
             access,
             &Reach { facts, public_relations: &(&readable - &writable) | &public },
             &Reach { facts: read_facts, public_relations: public },
+            references,
         )
     };
     let mut results = Vec::from_iter((0..writes.len()).map(check_write));
@@ -109,12 +143,12 @@ pub(crate) fn check_mutation_access<'a>(
     Ok(results.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
-/// Returns the facts of each statement. `accepts_roles` says whether a role can grant its rows.
+/// Returns the facts of each statement. `restrictions` says for each what a role can grant.
 fn derive_facts<'a>(
     access: &Access,
     writes: &[Write<'a>],
-    accepts_roles: &[bool],
-    accepts_public_rows: bool,
+    restrictions: &[Restriction],
+    initial_facts: &Facts<'a>,
 ) -> (Vec<Facts<'a>>, References<'a>) {
     let mut references = References::default();
     let derive_own_facts = |own_index: usize| {
@@ -127,11 +161,13 @@ fn derive_facts<'a>(
                 && !(own_index..index).any(|earlier| writes[earlier].can_satisfy(&writes[index]))
         };
         let others: Vec<usize> = (0..writes.len()).filter(is_independent).collect();
-        let mut shared = Facts { accepts_public_rows, ..access.create_facts() };
+        let mut shared = initial_facts.clone();
         let mut derive_one = |index: usize, shared: &Facts<'a>| {
             let mut facts = shared.pass_to_statement(index);
-            facts.has_role &= accepts_roles[index];
-            writes[index].derive_facts(facts, accepts_roles[index], &mut references)
+            facts.is_beside_claim = restrictions[index] > Restriction::None;
+            facts.has_role &= !facts.is_beside_claim;
+            let accepts_roles = restrictions[index] < Restriction::Claim;
+            writes[index].derive_facts(access, facts, accepts_roles, &mut references)
         };
         loop {
             let previous = shared.clone();
@@ -153,7 +189,7 @@ fn derive_facts<'a>(
 }
 
 impl<'a> Write<'a> {
-    fn has_policies(&self, access: &Access) -> bool {
+    pub(super) fn has_policies(&self, access: &Access) -> bool {
         access.is_under_role && self.statement.relations[0].table.has_row_security
     }
 
@@ -172,12 +208,13 @@ impl<'a> Write<'a> {
 
     fn derive_facts(
         &self,
+        access: &Access,
         facts: Facts<'a>,
         accepts_roles: bool,
         references: &mut References<'a>,
     ) -> Facts<'a> {
         let statement = &self.statement;
-        let mut analysis = Analysis { statement, accepts_roles, references };
+        let mut analysis = Analysis { access, statement, accepts_roles, references };
         let mut facts = analysis.derive_facts(facts);
         // The keys of the rows that a role grants are restricted values in other statements.
         if facts.has_role {
@@ -232,7 +269,11 @@ impl<'a> Write<'a> {
             return true;
         }
         let target = &self.statement.relations[0].table.name;
-        self.action != Action::Delete && read.any(|candidate| candidate.table.name == *target)
+        // A view can show the target's rows, or their absence.
+        read.any(|candidate| {
+            candidate.table.kind != TableKind::Table
+                || (self.action != Action::Delete && candidate.table.name == *target)
+        })
     }
 
     /// One column of a composite key does not identify the row.

@@ -12,7 +12,7 @@ use super::delegation::format_call;
 use super::overloads::create_overload_problem;
 use super::{Binder, CollationUse, DeclaredType, Derivation, Mode, Polarity, Typed};
 use crate::diagnostic::{Problem, Result};
-use crate::expr_tree::reads_rows;
+use crate::expr_tree::{contains_unknown, reads_rows};
 use crate::syntax::{Node, NodeKind, TypeName};
 
 /// BETWEEN, IN and CASE repeat their operand, so nesting them multiplies the work.
@@ -44,7 +44,40 @@ impl Binder<'_> {
             let message = format!("a condition must be boolean, not {}", describe_types([&typed]));
             return Err(Problem::new(node.line, message, "compare the value with another"));
         }
+        let is_compound =
+            matches!(node.kind, NodeKind::And(_) | NodeKind::Or(_) | NodeKind::Not(_));
+        if !is_compound && contains_unknown(&typed.expr) {
+            self.add_opaque_parameters(node);
+        }
         self.coerce_or_defer(typed, &Type::Bool, None)
+    }
+
+    /// Records the parameters of a `condition` that is left to the server, if it can read a row.
+    fn add_opaque_parameters(&mut self, condition: &Node) {
+        let (mut parameters, mut has_column) = (Vec::new(), false);
+        condition.clone().visit_mut(&mut |node| match node.kind {
+            NodeKind::Parameter(index) => parameters.push(index),
+            NodeKind::Column(_) => has_column = true,
+            NodeKind::Unsupported(_) => {
+                parameters.extend(0..self.parameter_types.len());
+                has_column = true;
+            }
+            _ => {}
+        });
+        self.opaque_parameters.extend(parameters.into_iter().filter(|_| has_column));
+    }
+
+    /// Whether `call` can read a column of an outer query, and none of the innermost one.
+    fn may_read_only_outer_columns(&self, call: &Node) -> bool {
+        let [_, .., names] = self.namespaces.as_slice() else { return false };
+        let is_own = |node: &Node| {
+            matches!(&node.kind, NodeKind::Column(name) if self.find_column(name, node.line)
+                .is_ok_and(|column| names.relations.contains(&column.source)))
+        };
+        let columns = call.list_columns();
+        !columns.iter().any(is_own)
+            && (!columns.is_empty()
+                || call.contains(|kind| matches!(kind, NodeKind::Unsupported(_))))
     }
 
     fn bind_with_polarity(&mut self, node: &Node, polarity: Polarity) -> Result<Typed> {
@@ -66,7 +99,10 @@ impl Binder<'_> {
                 NodeKind::Count { .. } | NodeKind::Aggregate(_) | NodeKind::Unsupported(_)
             ),
         };
-        self.possible_aggregate_count += usize::from(may_aggregate && typed.is_unknown());
+        if may_aggregate && typed.is_unknown() {
+            self.possible_aggregate_count += 1;
+            self.may_aggregate_outer_rows |= self.may_read_only_outer_columns(node);
+        }
         Ok(typed)
     }
 

@@ -109,6 +109,10 @@ pub(crate) struct Binder<'a> {
     /// How many calls outside subqueries were left to the server and could be aggregates.
     /// A SELECT with an aggregate has a row even if its WHERE matches none.
     pub possible_aggregate_count: usize,
+    /// One such call in a subquery may read only outer columns, and so aggregate the rows of an outer query.
+    pub may_aggregate_outer_rows: bool,
+    /// See [`crate::access::Statement::opaque_parameters`].
+    pub opaque_parameters: BTreeSet<usize>,
     /// While a value is predicted, the type that `now()` has.
     clock_type: Option<Type>,
     /// The parameter that `auth.uid()` stands for in a column's default.
@@ -173,6 +177,8 @@ impl<'a> Binder<'a> {
             cast_columns: BTreeSet::new(),
             unqualified_outer_columns: Vec::new(),
             possible_aggregate_count: 0,
+            may_aggregate_outer_rows: false,
+            opaque_parameters: BTreeSet::new(),
             clock_type: None,
             subject_parameter: None,
             is_device_form: false,

@@ -4,7 +4,7 @@ use muster_plan::{ColumnRef, CompareOperator, Expr, Type, Value};
 
 use super::{Binder, Mode, Typed};
 use crate::diagnostic::{Problem, Result};
-use crate::expr_tree::contains_unknown;
+use crate::expr_tree::{contains_subquery, contains_unknown};
 use crate::syntax::{Node, NodeKind, Select, SelectItem};
 
 /// How the value of a condition decides whether a row matches.
@@ -40,7 +40,10 @@ impl Binder<'_> {
             Some(_) => false,
         };
         // In a mutation an unknown output may be an aggregate, which has a row even without input.
-        let has_unknown_output = outputs.iter().any(|output| contains_unknown(&output.expr));
+        let has_unknown_output = outputs.iter().any(|output| {
+            contains_unknown(&output.expr)
+                || (contains_subquery(&output.expr) && self.may_aggregate_outer_rows)
+        });
         let is_plain = has_harmless_limit && !select.may_group() && !has_unknown_output;
 
         if !operands.is_empty() && operands.len() != outputs.len() {

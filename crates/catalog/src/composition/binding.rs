@@ -7,6 +7,7 @@ use muster_plan::{
 
 use super::Composer;
 use super::lowering::{LoweredBlock, format_aggregate_column, format_subquery_column};
+use crate::access::Restriction;
 use crate::binder::{Binder, CollationUse, Mode, Typed};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::strip_error_check;
@@ -63,7 +64,7 @@ impl<'a> Composer<'_, 'a> {
         let restrictions = self.queries[first_query..].iter().map(|query| query.restriction);
         self.definition.access_rules.outer_restriction =
             restrictions.fold(outer_rules.outer_restriction, Ord::max);
-        let mut subqueries = Vec::new();
+        let (mut subqueries, first_subquery) = (Vec::new(), self.queries.len());
         for (index, subquery) in std::mem::take(&mut block.subqueries).into_iter().enumerate() {
             let BoundBlock { block, columns, .. } = self.compile_block(subquery.block, false)?;
             let has_row = block
@@ -82,6 +83,17 @@ impl<'a> Composer<'_, 'a> {
             subqueries.push(Subquery { block, key: subquery.key });
         }
         self.definition.access_rules = outer_rules;
+        let (own, inner) = self.queries[first_query..].split_at(first_subquery - first_query);
+        if own.iter().any(|query| query.restriction == Restriction::Role)
+            && inner.iter().any(|query| query.restriction > Restriction::Role)
+        {
+            let message = "a role grants no table beside a claim that restricts a subquery";
+            return Err(Problem::new(
+                block.select.line,
+                message,
+                "restrict each table with a claim",
+            ));
+        }
         let filter = self.bind_optional(&layout, &block.select.condition, &Type::Bool)?;
         let grouping =
             block.is_grouped().then(|| self.bind_grouping(&block, &mut layout)).transpose()?;

@@ -156,6 +156,8 @@ impl Rewriter<'_> {
         }
         if self.applied.claims.len() > claim_count {
             self.definition.policy_tables.push(table.name.clone());
+            let claims = self.applied.claims[claim_count..].iter().map(|claim| claim.0);
+            self.definition.claims_in_policies.extend(claims);
         }
         let any_permissive = match permissive.len() {
             0 => {

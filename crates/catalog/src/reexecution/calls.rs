@@ -10,7 +10,7 @@ use super::tree::Tree;
 use super::values::Value;
 use crate::access::ACCESS_FILE;
 use crate::binder::Block;
-use crate::diagnostic::Result;
+use crate::diagnostic::{Problem, Result};
 
 const BOOLEAN_OID: &str = "16";
 /// The built-in functions that are stable and read the time, by the prefix of their names.
@@ -67,6 +67,20 @@ const TOTAL_PREFIXES: &[&str] = &[
     "textcat",
     "ts_rank",
     "word_similarity",
+];
+/// The libraries of PostgreSQL's own extensions whose functions read no table of the application.
+const TABLE_FREE_LIBRARIES: &[&str] = &[
+    "$libdir/_int",
+    "$libdir/citext",
+    "$libdir/cube",
+    "$libdir/earthdistance",
+    "$libdir/fuzzystrmatch",
+    "$libdir/hstore",
+    "$libdir/isn",
+    "$libdir/ltree",
+    "$libdir/pg_trgm",
+    "$libdir/seg",
+    "$libdir/unaccent",
 ];
 
 fn has_prefix(name: &str, prefixes: &[&str]) -> bool {
@@ -128,10 +142,9 @@ impl<'t> Translator<'_, 't> {
             }
             ResolvedFunction { is_volatile: false, .. }
                 if is_built_in && has_prefix(name, SETTING_PREFIXES) => {}
-            ResolvedFunction { is_volatile: false, is_of_extension: true, .. } => {
-                self.effects.has_hidden_reads = true
-            }
-            _ if is_built_in || function.is_of_extension => {
+            ResolvedFunction { is_volatile: false, library: Some(library), .. }
+                if TABLE_FREE_LIBRARIES.contains(&library.as_str()) => {}
+            _ if is_built_in || (function.is_of_extension && function.is_volatile) => {
                 let message = format!("the result of {name} can change without a change to a row");
                 return Err(
                     self.refuse(message, "pass its value as a parameter, or store it in a column")
@@ -177,14 +190,18 @@ impl<'t> Translator<'_, 't> {
     ) -> Result<()> {
         let name = &function.name;
         let Some(tables) = self.schema.access.find_function_tables(name) else {
+            let rewrite = if function.is_of_extension {
+                "write the query without it"
+            } else {
+                "write it in LANGUAGE sql"
+            };
             let fix = format!(
-                "write it in LANGUAGE sql; or, if a device may have its result for the arguments of this query, add \
+                "{rewrite}; or, if a device may have its result for the arguments of this query, add \
                  `function: {} reads TABLE, TABLE` to {ACCESS_FILE}, or `reads nothing`",
                 name.name
             );
-            return Err(
-                self.refuse(format!("PostgreSQL does not report which tables {name} reads"), fix)
-            );
+            let message = format!("PostgreSQL does not report which tables {name} reads");
+            return Err(Problem { is_final: true, ..self.refuse(message, fix) });
         };
         let is_restricted = |argument: &Value| {
             argument.is_claim() || argument.find_column().is_some() || !argument.fields.is_empty()

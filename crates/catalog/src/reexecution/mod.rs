@@ -171,6 +171,9 @@ fn compile_statement<'a>(
         excluded: None,
         generated: Vec::new(),
         unordered_columns: BTreeSet::new(),
+        opaque_parameters: (0..parameters.len()).filter(|_| effects.has_opaque_claim).collect(),
+        exempt_relations,
+        owner_relations: effects.owner_relations,
         parameter_types: parameters
             .iter()
             .map(|parameter| Some(parameter.value_type.clone()))
@@ -179,7 +182,8 @@ fn compile_statement<'a>(
     let mut access = definition.get_access();
     let claims = parameters.iter().enumerate().filter(|(_, item)| item.is_claim);
     access.claims = claims.map(|(index, item)| (index, item.name.to_string())).collect();
-    check_resolved_access(&access, &statement, &derived_relations, &exempt_relations, references)?;
+    access.policy_claims = &effects.policy_claims;
+    check_resolved_access(&access, &statement, &derived_relations, references)?;
 
     let views = resolved.relations.values().filter(|relation| relation.view.is_some());
     let reexecution = Reexecution {

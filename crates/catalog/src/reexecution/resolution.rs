@@ -47,6 +47,7 @@ const FUNCTIONS_SQL: &str = "
     SELECT p.oid, nspname::text, proname::text, (pg_identify_object(p.tableoid, p.oid, 0)).identity, {volatility} AS provolatile,
            prosecdef, proowner, prosrc, proargdefaults::text AS defaults, prosqlbody::text AS body, pronargs::int,
            EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')) AS is_of_extension,
+           CASE lanname WHEN 'c' THEN probin END AS library,
            (SELECT substr(setting, length('search_path=') + 1) FROM unnest(proconfig) AS setting
             WHERE starts_with(setting, 'search_path=')) AS search_path,
            CASE WHEN lanname = 'sql' AND prosqlbody IS NULL AND p.oid >= 16384 THEN format(
@@ -105,6 +106,8 @@ pub(super) struct ResolvedFunction {
     pub is_immutable: bool,
     pub is_volatile: bool,
     pub is_of_extension: bool,
+    /// The shared library of a function in C.
+    pub library: Option<String>,
     pub is_security_definer: bool,
     pub owner_id: u32,
     /// The statements of an application's SQL function that is not immutable.
@@ -386,6 +389,7 @@ impl ResolvedStatement {
                 is_immutable: volatility == "i",
                 is_volatile: volatility == "v",
                 is_of_extension: row.get("is_of_extension"),
+                library: row.get("library"),
                 is_security_definer: row.get("prosecdef"),
                 owner_id: row.get("proowner"),
                 statements: body

@@ -16,6 +16,7 @@ use super::values::Value;
 use crate::access::DerivedRelation;
 use crate::binder::{Block, Relation, check_table_is_streamed};
 use crate::diagnostic::{Problem, Result};
+use crate::expr_tree::reads_rows;
 use crate::schema::{Schema, TableKind, TableSchema};
 
 /// Each use of a view, a WITH query, a function or a policy is translated again.
@@ -73,6 +74,12 @@ pub(super) struct Effects<'a> {
     pub nullable_parameters: BTreeSet<usize>,
     /// How many expressions read the token's payload.
     pub claim_read_count: usize,
+    /// See [`crate::access::Access::policy_claims`].
+    pub policy_claims: Vec<usize>,
+    /// A condition that is not understood relates a claim to a row.
+    pub has_opaque_claim: bool,
+    /// See [`crate::access::Statement::owner_relations`].
+    pub owner_relations: BTreeSet<usize>,
 }
 
 /// One level of a query, whose range table its variables name.
@@ -439,10 +446,7 @@ impl<'a, 't> Translator<'a, 't> {
         if let Some(view) = &resolved.view {
             let view_owner_id = (!resolved.is_invoker).then_some(resolved.owner_id);
             let context = Context { view_owner_id, is_in_text_body: false, ..context.clone() };
-            return Ok(Entry {
-                columns: self.add_query(view, None, &context, block)?,
-                relation: None,
-            });
+            return Ok(Entry { columns: self.add_view(view, &context, block)?, relation: None });
         }
         let table = self.find_streamed_table(&resolved.name)?;
         let alias = entry.get_field("eref").get_text("aliasname").replace('\\', "");
@@ -450,6 +454,7 @@ impl<'a, 't> Translator<'a, 't> {
         self.relations.push(Relation { table, alias, line: self.line, left_join: None });
         self.used_columns.insert(relation, BTreeSet::new());
         self.exempt_relations.extend(context.is_in_policy.then_some(relation));
+        self.effects.owner_relations.extend((!is_read_by_role).then_some(relation));
         block.relations.push(relation);
         let create_column = |name| match table.find_column(name) {
             Some(column) => Value::from_column(
@@ -475,6 +480,27 @@ impl<'a, 't> Translator<'a, 't> {
         self.translate_list(owner_policies.into_iter().flatten(), &policy_scope, block, &[])?;
         self.effects.claim_read_count = claim_read_count;
         Ok(Entry { columns, relation: Some(relation) })
+    }
+
+    /// Like [`Self::add_query`]. A role in the view grants only the view's own tables.
+    fn add_view(
+        &mut self,
+        view: &'t Tree,
+        context: &Context,
+        block: &mut Block,
+    ) -> Result<Vec<Value>> {
+        let mut own_block = create_block();
+        let columns = self.add_query(view, None, context, &mut own_block)?;
+        let is_role = |conjunct: &Expr| {
+            !reads_rows(conjunct) && conjunct.contains(|expr| matches!(expr, Expr::Parameter(_)))
+        };
+        if own_block.conjuncts.iter().any(is_role) {
+            self.nest_block(own_block.clone(), block);
+            own_block.conjuncts.retain(|conjunct| !is_role(conjunct));
+        }
+        block.relations.append(&mut own_block.relations);
+        block.conjuncts.append(&mut own_block.conjuncts);
+        Ok(columns)
     }
 
     /// Unlike a node's own views, the change stream needs no primary key for it.

@@ -40,6 +40,7 @@ pub(super) struct Value {
     pub has_column: bool,
     /// It depends on a parameter that a device chooses.
     pub has_argument: bool,
+    pub has_claim: bool,
     /// The function whose error would tell a device how its argument relates to a row.
     pub fallible_function: Option<muster_plan::Name>,
 }
@@ -53,6 +54,7 @@ impl Value {
             is_null_extended: false,
             has_column: false,
             has_argument: false,
+            has_claim: false,
             fallible_function: None,
         }
     }
@@ -62,7 +64,12 @@ impl Value {
     }
 
     pub fn from_parameter(index: usize, is_claim: bool) -> Self {
-        Self { expr: Expr::Parameter(index), has_argument: !is_claim, ..Self::create_unknown() }
+        Self {
+            expr: Expr::Parameter(index),
+            has_argument: !is_claim,
+            has_claim: is_claim,
+            ..Self::create_unknown()
+        }
     }
 
     /// An unknown function of `operands`.
@@ -70,6 +77,7 @@ impl Value {
         Self {
             has_column: operands.iter().any(|operand| operand.has_column),
             has_argument: operands.iter().any(|operand| operand.has_argument),
+            has_claim: operands.iter().any(|operand| operand.has_claim),
             fallible_function: operands
                 .iter()
                 .find_map(|operand| operand.fallible_function.clone()),
@@ -146,6 +154,9 @@ impl<'t> Translator<'_, 't> {
             return Ok(Value::create_unknown());
         }
         if let Some(claim) = self.match_claim(node)? {
+            if let (Expr::Parameter(index), true) = (&claim.expr, scope.context.is_in_policy) {
+                self.effects.policy_claims.push(*index);
+            }
             return Ok(claim);
         }
         self.descend(|translator| translator.translate_node(node, scope, block, subquery_columns))
@@ -400,6 +411,8 @@ impl<'t> Translator<'_, 't> {
                 let value =
                     self.translate_call(node, &operands, Value::combine(&operands), scope, block)?;
                 self.check_guard(&value)?;
+                self.effects.has_opaque_claim |=
+                    value.has_claim && value.has_column && !operands.iter().all(Value::is_term);
                 let create_match = |right: &Value| {
                     let (comparison, left, other) =
                         (create_equality(node), operands[0].expr.clone(), right.expr.clone());
@@ -451,6 +464,8 @@ impl<'t> Translator<'_, 't> {
                 }
                 let value = self.translate_operand(node, scope, block, subquery_columns)?;
                 self.check_guard(&value)?;
+                self.effects.has_opaque_claim |=
+                    value.has_claim && value.has_column && operator != "<>";
                 // A boolean claim is a role.
                 Ok(if matches!(value.expr, Expr::Parameter(_)) {
                     value.expr

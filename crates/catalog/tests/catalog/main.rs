@@ -1,5 +1,6 @@
 mod access;
 mod access_declarations;
+mod access_leaks;
 mod access_proofs;
 mod access_renaming;
 mod annotations;
