@@ -257,6 +257,15 @@ impl Database {
         fetcher.fetch(request, Some(owner)).await
     }
 
+    /// Runs a re-executed query within the share of `owner`. It also returns the time that PostgreSQL has spent on it.
+    pub async fn reexecute(
+        &self,
+        request: FetchRequest,
+        owner: &Owner,
+    ) -> (Result<FetchResult, FetchError>, std::time::Duration) {
+        self.inner.fetcher.reexecute(request, owner).await
+    }
+
     /// Whether the query of `search` returns its hash. It runs within the share of `owner`.
     pub async fn find_attachment(
         &self,

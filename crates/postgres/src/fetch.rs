@@ -4,7 +4,7 @@ pub(crate) mod attachments;
 pub(crate) mod batches;
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -61,6 +61,27 @@ impl Fetcher {
                 .await,
         )
     }
+
+    /// Runs the re-executed query of `request`. It also returns the time that PostgreSQL has spent on that.
+    pub async fn reexecute(
+        &self,
+        request: FetchRequest,
+        owner: &Owner,
+    ) -> (Result<FetchResult, FetchError>, Duration) {
+        let (adaptations, duration) = (self.adaptations.borrow().clone(), OnceLock::new());
+        let FetchLimits { scheduling_class, is_foreground, .. } = request.limits;
+        let (pool, own_duration) = (&self.pool, &duration);
+        let operation = async move |session: &mut DatabaseSession, _: &Lease| {
+            let process_id = session.process_id;
+            let run = crate::reexecution::run_reexecution(session, &request, &adaptations);
+            let (result, duration) = pool.measure_execution(process_id, run).await;
+            own_duration.get_or_init(|| duration);
+            result
+        };
+        let request = Request { scheduling_class, owner: Some(owner), is_foreground };
+        let result = flatten_result(self.pool.run_statement(request, operation).await);
+        (result, duration.into_inner().unwrap_or_default())
+    }
 }
 
 /// The outer error is one that is not about the query: of the connection, or a cancellation.
@@ -85,9 +106,6 @@ async fn run_request(
     if request.slices.is_empty() {
         let snapshot = take_snapshot(session).await?;
         return Ok(Ok(FetchResult { epoch: session.epoch, snapshot, slices: Vec::new() }));
-    }
-    if request.plan.reexecution.is_some() {
-        return crate::reexecution::run_reexecution(session, request, adaptations).await;
     }
     session.set_row_size_max(request.limits.byte_count_max);
     let (sql, mut arrays) = create_statement(request);

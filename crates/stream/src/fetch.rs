@@ -25,6 +25,13 @@ pub struct FetchRequest {
     pub slices: Vec<SliceRequest>,
 }
 
+impl FetchRequest {
+    /// Whether it asks for the result of a re-executed query, and not for the rows of a source.
+    pub fn is_reexecution(&self) -> bool {
+        self.plan.reexecution.is_some() && !self.slices.is_empty()
+    }
+}
+
 /// What a fetch may take of the node.
 #[derive(Clone, Copy, Debug)]
 pub struct FetchLimits {

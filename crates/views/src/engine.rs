@@ -134,6 +134,16 @@ impl Engine {
         self.maintainer.handle_fetch_result(id, result);
     }
 
+    /// `duration` is the time that PostgreSQL has spent on the run.
+    pub fn handle_reexecution(
+        &mut self,
+        id: u64,
+        result: Result<EncodedFetch, FetchError>,
+        duration: Duration,
+    ) {
+        self.maintainer.reexecution_results.push((id, result, duration));
+    }
+
     pub fn handle_set_report(&mut self, report: SetReport) {
         self.sets.handle_report(report, &mut self.maintainer.registry);
     }

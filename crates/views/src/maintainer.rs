@@ -37,8 +37,8 @@ pub(crate) struct Maintainer {
     pub options: EngineOptions,
     pub buffer: TransactionBuffer,
     pub dispatcher: Dispatcher,
-    /// By the id of the fetch, until the next step.
-    pub reexecution_results: Vec<(u64, Result<EncodedFetch, FetchError>)>,
+    /// With the id of the fetch and its execution time, until the next step.
+    pub reexecution_results: Vec<(u64, Result<EncodedFetch, FetchError>, Duration)>,
     /// Installed batches with the barrier after which they are ready, in barrier order.
     merges: VecDeque<(u64, QueuedBatch, Arc<Snapshot>)>,
     has_failed_fetch: bool,
@@ -285,9 +285,7 @@ impl Maintainer {
     }
 
     pub fn handle_fetch_result(&mut self, id: u64, result: Result<EncodedFetch, FetchError>) {
-        let Some(batch) = self.dispatcher.finish_fetch(id) else {
-            return self.reexecution_results.push((id, result));
-        };
+        let Some(batch) = self.dispatcher.finish_fetch(id) else { return };
         if let Some(batch) = &batch
             && !matches!(result, Err(FetchError::Transient(_)))
         {

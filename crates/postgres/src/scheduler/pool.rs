@@ -237,6 +237,32 @@ impl Pool {
         }
     }
 
+    /// Runs `statement`, and estimates for how long the backend has executed it. An interval counts only if a sample
+    /// finds the backend active, so neither a paused server nor a slow link adds to the time.
+    pub async fn measure_execution<T>(
+        &self,
+        process_id: i32,
+        statement: impl Future<Output = T>,
+    ) -> (T, Duration) {
+        let (started_at, mut active_time) = (Instant::now(), SAMPLE_INTERVAL);
+        let sample = async {
+            loop {
+                sleep(SAMPLE_INTERVAL).await;
+                let since = Instant::now() - SAMPLE_INTERVAL / 2;
+                let activity = self.scheduler.monitor.get_activity(process_id, since).await;
+                if !matches!(activity, Some(Activity::Idle | Activity::Delayed)) {
+                    active_time += SAMPLE_INTERVAL;
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = statement => result,
+            result = sample => result,
+        };
+        (result, active_time.min(started_at.elapsed()))
+    }
+
     /// Cancels the backend's statement whenever it has waited `timeout` for a lock.
     pub async fn cancel_lock_waits(&self, process_id: i32, timeout: Duration) -> Infallible {
         loop {

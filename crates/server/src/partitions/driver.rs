@@ -71,6 +71,8 @@ enum StatementId {
 
 enum Completion {
     Rows(u64, Result<EncodedFetch, FetchError>),
+    /// With its execution time.
+    Reexecution(u64, Result<EncodedFetch, FetchError>, Duration),
     Values(u64, Result<Vec<muster_plan::Value>, FetchError>),
     Set(SetReport),
 }
@@ -174,6 +176,9 @@ impl Driver<'_> {
     fn handle_completion(&mut self, completion: Completion) {
         match completion {
             Completion::Rows(id, result) => self.engine.handle_encoded_fetch(id, result),
+            Completion::Reexecution(id, result, duration) => {
+                self.engine.handle_reexecution(id, result, duration);
+            }
             Completion::Values(id, result) => self.engine.handle_evaluation(id, result),
             Completion::Set(report) => self.engine.handle_set_report(report),
         }
@@ -288,9 +293,19 @@ impl Driver<'_> {
                 let Some(owner) = self.engine.get_fetch_owner(id) else { return };
                 let task = self.spawn_task(async move {
                     let started_at = Instant::now();
-                    let result = database.fetch_for_owner(request, &owner).await;
+                    let (result, duration) = match request.is_reexecution() {
+                        true => {
+                            let (result, duration) = database.reexecute(request, &owner).await;
+                            (result, Some(duration))
+                        }
+                        false => (database.fetch_for_owner(request, &owner).await, None),
+                    };
                     fetch_seconds.observe(started_at.elapsed().as_secs_f64());
-                    Completion::Rows(id, result.map(|result| encoder.encode_result(result)))
+                    let result = result.map(|result| encoder.encode_result(result));
+                    match duration {
+                        Some(duration) => Completion::Reexecution(id, result, duration),
+                        None => Completion::Rows(id, result),
+                    }
                 });
                 self.statements.insert(StatementId::Fetch(id), AbortOnDropHandle::new(task));
             }

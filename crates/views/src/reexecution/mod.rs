@@ -20,6 +20,7 @@ use muster_stream::{
     Transaction,
 };
 
+use self::budget::QUICK_RUN_DURATION;
 pub use self::budget::ReexecutionBudget;
 use self::watchers::{Watchers, is_affected};
 use crate::encoder::EncodedFetch;
@@ -32,8 +33,9 @@ const RUN_INTERVAL_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A view without a result passes those that have waited for less than this.
 const FIRST_RUN_PRIORITY: Duration = Duration::from_secs(5);
-/// An engine has one run at a time, apart from up to [`SLOW_RUN_COUNT_MAX`] that have taken longer than this.
-const QUICK_RUN_DURATION: Duration = Duration::from_millis(250);
+/// The budget does not apply once no row of the application has changed for this long.
+const IDLE_DELAY: Duration = Duration::from_secs(10);
+/// An engine has one run at a time, apart from this many that have taken longer than [`QUICK_RUN_DURATION`].
 const SLOW_RUN_COUNT_MAX: usize = 2;
 /// The engine's thread compares each result with the last.
 const ROW_COUNT_MAX: usize = 50_000;
@@ -55,7 +57,8 @@ pub(crate) struct Reexecutions {
     /// In the order of their barriers.
     staged_views: VecDeque<(u64, ViewId)>,
     budget: ReexecutionBudget,
-    owner_budgets: HashMap<Owner, ReexecutionBudget>,
+    /// When the stream last had a change to a table of the application.
+    changed_at: Duration,
 }
 
 struct State {
@@ -67,6 +70,9 @@ struct State {
     /// When the last run started.
     started_at: Duration,
     scheduling_class: SchedulingClass,
+    /// Its last run was.
+    is_slow: bool,
+    has_result: bool,
 }
 
 enum Phase {
@@ -89,12 +95,14 @@ struct Run {
     view: ViewId,
     owner: Owner,
     started_at: Duration,
+    /// The database was idle when it started.
+    is_idle: bool,
 }
 
 impl Reexecutions {
     pub fn new(budget: ReexecutionBudget) -> Self {
-        let (states, watchers, queue, runs, staged_views, owner_budgets) = Default::default();
-        Self { states, watchers, queue, runs, staged_views, budget, owner_budgets }
+        let (states, watchers, queue, runs, staged_views, changed_at) = Default::default();
+        Self { states, watchers, queue, runs, staged_views, budget, changed_at }
     }
 
     pub fn add_view(
@@ -111,7 +119,16 @@ impl Reexecutions {
         let (phase, scheduling_class) = (Phase::Running, SchedulingClass::Single);
         self.states.insert(
             id,
-            State { plan, parameters, phase, omission: None, started_at, scheduling_class },
+            State {
+                plan,
+                parameters,
+                phase,
+                omission: None,
+                started_at,
+                scheduling_class,
+                is_slow: false,
+                has_result: false,
+            },
         );
         self.queue_view(id, now.saturating_sub(FIRST_RUN_PRIORITY));
     }
@@ -163,6 +180,9 @@ impl Reexecutions {
         released_time: Duration,
         now: Duration,
     ) {
+        if transaction.changes.iter().any(|change| &*change.get_table().schema != "muster") {
+            self.changed_at = now;
+        }
         if self.states.is_empty() {
             return;
         }
@@ -204,19 +224,36 @@ impl Reexecutions {
     pub fn get_deadline(&self) -> Option<Duration> {
         let &(time, _) = self.queue.first().filter(|_| self.runs.len() <= SLOW_RUN_COUNT_MAX)?;
         let slot_time = self.runs.values().map(|run| run.started_at + QUICK_RUN_DURATION).max();
-        Some(time.max(self.budget.get_available_time()).max(slot_time.unwrap_or_default()))
+        let budget_time = self.budget.get_node_time(false).min(self.get_idle_time());
+        Some(time.max(budget_time).max(slot_time.unwrap_or_default()))
     }
 
-    fn charge_run(&mut self, run: &Run, now: Duration) {
-        let duration = now.saturating_sub(run.started_at);
-        self.budget.charge(duration, now);
-        if self.owner_budgets.len() > 2 * self.states.len() {
-            self.owner_budgets.retain(|_, budget| budget.get_full_time() > now);
+    /// From when on the database counts as idle, unless a row changes before.
+    fn get_idle_time(&self) -> Duration {
+        self.changed_at + IDLE_DELAY
+    }
+
+    /// When the budget admits a run of `state` for `owner`. On an idle database a view needs only one more run, so
+    /// that is free. A device can ask for any number of first runs, so its owner always pays for those.
+    fn get_admission_time(&self, state: &State, owner: &Owner) -> Duration {
+        let node_time = self.budget.get_node_time(state.is_slow).min(self.get_idle_time());
+        let owner_time = self.budget.get_owner_time(owner);
+        node_time.max(if state.has_result {
+            owner_time.min(self.get_idle_time())
+        } else {
+            owner_time
+        })
+    }
+
+    fn charge_run(&mut self, run: &Run, duration: Duration, now: Duration) {
+        let state = self.states.get_mut(&run.view);
+        if !run.is_idle {
+            self.budget.charge_node(duration, now);
         }
-        self.owner_budgets
-            .entry(run.owner.clone())
-            .or_insert_with(|| self.budget.create_share())
-            .charge(duration, now);
+        if !run.is_idle || state.as_ref().is_none_or(|state| !state.has_result) {
+            self.budget.charge_owner(&run.owner, duration, now);
+        }
+        state.into_iter().for_each(|state| state.is_slow = duration > QUICK_RUN_DURATION);
     }
 }
 
@@ -240,18 +277,18 @@ impl Maintainer {
             }
             let owner = self.registry.get_owner(view);
             let reexecutions = &mut self.registry.reexecutions;
-            let available_time =
-                reexecutions.owner_budgets.get(&owner).map(ReexecutionBudget::get_available_time);
-            if let Some(time) = available_time.filter(|&time| time > now) {
+            let time = reexecutions.get_admission_time(reexecutions.states.get(&view)?, &owner);
+            if time > now {
                 reexecutions.queue_view(view, time);
                 continue;
             }
             reexecutions.queue.pop_first();
+            let is_idle = reexecutions.get_idle_time() <= now;
             let state = reexecutions.states.get_mut(&view)?;
             (state.phase, state.started_at) = (Phase::Running, now);
             let id = self.dispatcher.next_id;
             self.dispatcher.next_id += 1;
-            reexecutions.runs.insert(id, Run { view, owner, started_at: now });
+            reexecutions.runs.insert(id, Run { view, owner, started_at: now, is_idle });
             return Some(FetchRequest {
                 id,
                 plan: state.plan.clone(),
@@ -272,11 +309,11 @@ impl Maintainer {
         }
     }
 
-    /// The engine's time is that of its last step, so the run ends, and is charged, at the next one.
+    /// The engine's time is that of its last step, so a run ends at the next one.
     pub fn finish_reexecutions(&mut self, now: Duration) {
-        for (id, result) in std::mem::take(&mut self.reexecution_results) {
+        for (id, result, duration) in std::mem::take(&mut self.reexecution_results) {
             let Some(run) = self.registry.reexecutions.runs.remove(&id) else { continue };
-            self.registry.reexecutions.charge_run(&run, now);
+            self.registry.reexecutions.charge_run(&run, duration, now);
             match result {
                 Ok(result) => self.stage_result(&run, result, now),
                 Err(FetchError::Query(message)) => {
@@ -358,7 +395,7 @@ impl Maintainer {
                 }
                 _ => continue,
             };
-            state.phase = Phase::Current;
+            (state.phase, state.has_result) = (Phase::Current, true);
             if state.omission.is_some() {
                 let time = registry.now.max(state.started_at + RUN_INTERVAL_MIN);
                 registry.reexecutions.queue_view(id, time);
