@@ -5,7 +5,8 @@ use sqlparser::tokenizer::Token;
 
 use crate::source::{normalize_file, tokenize};
 
-/// `sql` without the statements that begin or commit a transaction, and without the `CONCURRENTLY` of an index.
+/// `sql` without the statements that begin or commit a transaction or that vacuum, and without each `CONCURRENTLY` that no
+/// transaction allows.
 pub fn remove_transaction_commands(sql: &str) -> String {
     let mut sql = normalize_file(sql);
     let mut tokens = tokenize(&sql).0;
@@ -15,12 +16,22 @@ pub fn remove_transaction_commands(sql: &str) -> String {
             Some(Token::Word(word)) => word.keyword,
             _ => Keyword::NoKeyword,
         };
-        let is_concurrent_index = |&index: &usize| {
-            (get_keyword(index - 1), get_keyword(index)) == (Keyword::INDEX, Keyword::CONCURRENTLY)
+        let is_word = |index: usize, text: &str| {
+            matches!(statement.get(index).map(|(item, _)| &item.token),
+                Some(Token::Word(word)) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text))
         };
-        if matches!(get_keyword(0), Keyword::BEGIN | Keyword::START | Keyword::COMMIT) {
+        let is_concurrent_option = |&index: &usize| {
+            get_keyword(index) == Keyword::CONCURRENTLY
+                && (index < 4 && get_keyword(index - 1) == Keyword::INDEX
+                    || is_word(0, "REINDEX") && is_word(index - 1, "TABLE")
+                    || is_word(0, "ALTER") && index == statement.len() - 1)
+        };
+        if matches!(
+            get_keyword(0),
+            Keyword::BEGIN | Keyword::START | Keyword::COMMIT | Keyword::VACUUM
+        ) {
             sql.replace_range(statement[0].1.start..statement[statement.len() - 1].1.end, "");
-        } else if let Some(index) = (1..4).find(is_concurrent_index) {
+        } else if let Some(index) = (1..statement.len()).find(is_concurrent_option) {
             sql.replace_range(statement[index].1.clone(), "");
         }
     }

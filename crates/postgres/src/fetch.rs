@@ -12,7 +12,9 @@ use muster_plan::{
     Column, ColumnRef, Expr, Function, QueryPlan, SqlNames, Table, Type, Value, quote_identifier,
     quote_literal,
 };
-use muster_stream::{FetchError, FetchLimits, FetchRequest, FetchResult, Owner, Snapshot};
+use muster_stream::{
+    FetchError, FetchLimits, FetchRequest, FetchResult, Owner, SchedulingClass, Snapshot,
+};
 use tokio::sync::watch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
@@ -384,6 +386,31 @@ async fn read_slices(
     check_generated_columns(session.get_client(), &request.plan, request.source).await?;
     check_policies(session.get_client(), &request.plan, request.source, adaptations).await?;
     Ok(FetchResult { epoch: session.epoch, snapshot, slices })
+}
+
+/// Fails if PostgreSQL refuses the statement that fetches `source` of `plan`, or its columns have other types.
+pub(crate) async fn check_statement(
+    client: &tokio_postgres::Client,
+    plan: &Arc<QueryPlan>,
+    source: usize,
+) -> Result<(), Error> {
+    let request = FetchRequest {
+        id: 0,
+        plan: plan.clone(),
+        source,
+        lookup_columns: Vec::new(),
+        order: Vec::new(),
+        row_limit: None,
+        limits: FetchLimits {
+            scheduling_class: SchedulingClass::Single,
+            is_foreground: false,
+            byte_count_max: 0,
+        },
+        slices: Vec::new(),
+    };
+    let statement = client.prepare(&create_statement(&request).0).await?;
+    let table = &plan.sources[source].table;
+    RowDecoder::new(table, 0..table.columns.len(), &statement).map(drop)
 }
 
 /// Checks `source` of `plan` against `facts`, a result of `muster.get_table_facts`.

@@ -44,11 +44,11 @@ fn print_solitary_mutation(mutation: &SolitaryMutation) {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let mut client = arguments.database.connect().await?;
     if let Some(path) = &arguments.migration {
-        check_migration(&client, path).await?;
+        check_migration(arguments.database.connect().await?, path).await?;
     }
     let Some(app_directory) = &arguments.app_directory else { return Ok(()) };
+    let mut client = arguments.database.connect().await?;
     let catalog = compile_application(&client, app_directory).await?.catalog;
     if arguments.explain {
         print!("{}", muster_catalog::explain_catalog(&catalog));
@@ -61,7 +61,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn check_migration(client: &Client, path: &Path) -> anyhow::Result<()> {
+async fn check_migration(client: Client, path: &Path) -> anyhow::Result<()> {
     let describe = || format!("cannot try the migration {}", path.display());
     let sql = std::fs::read_to_string(path).with_context(describe)?;
     let mut broken = muster_postgres::try_migration(client, &sql).await.with_context(describe)?;

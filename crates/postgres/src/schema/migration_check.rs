@@ -2,6 +2,8 @@
 //! transaction that is never committed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use muster_catalog::remove_transaction_commands;
 use muster_plan::{DefinitionId, Name, QueryPlan, quote_literal};
@@ -13,13 +15,30 @@ use super::{
 };
 use crate::adaptation::{Adaptations, Deployments};
 use crate::error::Error;
-use crate::fetch::check_table;
+use crate::fetch::{check_statement, check_table};
+use crate::pool::APPLICATION_PATH_SQL;
 use crate::procedures::get_mutation_id;
 
-/// The migration's locks block the application, so neither a wait nor a statement may last long.
-const BEGIN_SQL: &str =
-    "BEGIN; SET LOCAL lock_timeout = '800ms'; SET LOCAL statement_timeout = '10s';
-    SET LOCAL idle_in_transaction_session_timeout = '10s'";
+/// The migration's locks block the application, so all that follows its start has this limit.
+const LOCK_DURATION_MAX: Duration = Duration::from_secs(10);
+/// They also end the transaction of a command that is paused or gone.
+const SETTINGS_SQL: &str = "SET LOCAL lock_timeout = '800ms'; SET LOCAL statement_timeout = '10s'; SET LOCAL jit = off;
+    SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL client_connection_check_interval = '100ms'";
+/// A rollback does not undo `setval`, unless the transaction has given the sequence new storage. This is the statement that does so
+/// for each sequence, which blocks its users. It is NULL unless the migration `$1` or a trigger can reach that function's name.
+const SEQUENCES_SQL: &str = "
+    WITH RECURSIVE routines AS MATERIALIZED (
+        SELECT lower(proname) AS name, lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS body,
+               prorettype IN ('trigger'::regtype, 'event_trigger'::regtype)
+               OR EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = (own.tableoid, own.oid) AND classid <> own.tableoid) AS is_implicit
+        FROM pg_proc AS own WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('muster')),
+    callers (name, is_implicit) AS (
+        SELECT 'setval' COLLATE \"C\", false
+        UNION SELECT routines.name, routines.is_implicit FROM callers JOIN routines ON strpos(body, callers.name) > 0)
+    SELECT string_agg(format('ALTER SEQUENCE %s INCREMENT %s', seqrelid::regclass, seqincrement), ';' ORDER BY seqrelid)
+    FROM pg_sequence JOIN pg_class ON oid = seqrelid
+    WHERE relpersistence <> 't' AND relnamespace IS DISTINCT FROM to_regnamespace('muster') AND has_sequence_privilege(seqrelid, 'UPDATE')
+      AND EXISTS (SELECT FROM callers WHERE is_implicit OR strpos(lower($1), name) > 0)";
 /// Why the writes of mutation `$1` would wait. An invalid statement raises its error instead.
 const MUTATION_SQL: &str = "
     SELECT coalesce(muster.read_state($1) #>> '{change,message}', (
@@ -40,11 +59,12 @@ pub struct BrokenDefinition {
 }
 
 /// Runs the statements `migration_sql`, and returns the served definitions that work only before them.
-/// It rolls them back. `client` must not be in a transaction.
+/// It rolls them back, or closes the connection. `client` must not be in a transaction.
 pub async fn try_migration(
-    client: &Client,
+    client: Client,
     migration_sql: &str,
 ) -> Result<Vec<BrokenDefinition>, Error> {
+    let client = &client;
     let version = read_version(client).await?;
     if version != 0 && version != MIGRATIONS.len() {
         return Err(Error::Setting {
@@ -53,23 +73,32 @@ pub async fn try_migration(
         });
     }
     let states = DefinitionStates::load(client).await?;
-    client.batch_execute(BEGIN_SQL).await?;
+    client.batch_execute(&format!("BEGIN; {SETTINGS_SQL}")).await?;
+    let earlier = find_broken_definitions(client, &states).await?;
+    let sequences_sql: Option<String> =
+        client.query_one(SEQUENCES_SQL, &[&migration_sql]).await?.get(0);
     let compare = async {
-        let earlier = find_broken_definitions(client, &states).await?;
+        client.batch_execute(&sequences_sql.unwrap_or_default()).await?;
         // PostgreSQL refuses a savepoint outside a transaction, and in a block each command that would end one.
         let statements = quote_literal(&remove_transaction_commands(migration_sql));
         let block = quote_literal(&format!("BEGIN EXECUTE {statements}; END"));
         client
-            .batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET search_path"))
+            .batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET SESSION AUTHORIZATION; RESET ROLE; RESET search_path; {SETTINGS_SQL}"))
             .await?;
         if version != 0 {
             client.batch_execute(RECORD_SQL).await?;
         }
         let mut broken = find_broken_definitions(client, &states).await?;
-        broken.retain(|id, _| !earlier.contains_key(id));
+        broken.retain(|id, new| earlier.get(id).is_none_or(|old| old.problem != new.problem));
         Ok(broken.into_values().collect())
     };
-    let result = compare.await;
+    let result =
+        tokio::time::timeout(LOCK_DURATION_MAX, compare).await.map_err(|_| Error::Setting {
+            problem: format!(
+                "the migration and its check have held their locks for {LOCK_DURATION_MAX:?}"
+            ),
+            fix: "check it on a copy of the database".into(),
+        })?;
     client.batch_execute("ROLLBACK").await?;
     result
 }
@@ -96,7 +125,17 @@ async fn find_broken_definitions(
         }
         for plan in &catalog.mutations {
             let check = async {
-                Ok(client.query_one(MUTATION_SQL, &[&get_mutation_id(plan)]).await?.get(0))
+                let id = get_mutation_id(plan);
+                let problem: Option<String> = client.query_one(MUTATION_SQL, &[&id]).await?.get(0);
+                if problem.is_none() {
+                    let sql = include_str!("migration_check.sql");
+                    client
+                        .batch_execute(&format!(
+                            "SET LOCAL muster.checked_mutation = '{id}'; {sql}"
+                        ))
+                        .await?;
+                }
+                Ok(problem)
             };
             problems.push((plan.id, &plan.name, find_problem(client, check).await?));
         }
@@ -126,7 +165,7 @@ async fn find_problem(
 /// The checks of a node's fetch.
 async fn check_query(
     client: &Client,
-    plan: &QueryPlan,
+    plan: &Arc<QueryPlan>,
     adaptations: &Adaptations,
 ) -> Result<Option<String>, Error> {
     if plan.reexecution.is_some() {
@@ -134,11 +173,13 @@ async fn check_query(
             .await
             .map(|()| None);
     }
+    client.batch_execute(APPLICATION_PATH_SQL).await?;
     for (index, source) in plan.sources.iter().enumerate() {
         let name = &source.table.name;
         let sql = "SELECT muster.get_table_facts($1, $2, '')";
         let facts = client.query_one(sql, &[&&*name.schema, &&*name.name]).await?;
         check_table(adaptations, plan, index, facts.get(0))?;
+        check_statement(client, plan, index).await?;
         check_generated_columns(client, plan, index).await?;
         check_policies(client, plan, index, adaptations).await?;
     }
