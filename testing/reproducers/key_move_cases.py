@@ -19,6 +19,7 @@ from key_move_support import (
 from operator_support import create_base_backup, restore_base_backup
 from release_support import LastReleaseDevice
 
+UNGUARDED_SQL = "SET session_replication_role = replica; SET muster.deleted_key = '1'; "
 WAITER_SQL = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND {}"
 
 
@@ -252,11 +253,13 @@ def refuses_what_would_be_left_behind(cluster, _):
         (source, "UPDATE jobs SET parent_id = 2 WHERE id = 1", "the row {1} refers by jobs_parent_id_fkey", "UPDATE jobs SET parent_id = NULL"),
         (source, "INSERT INTO jobs (id, region_id) VALUES (2500000, 1)", "has yet to issue", "DELETE FROM jobs WHERE id = 2500000"),
         (target, "UPDATE prices SET amount = 0.2", "public.prices: the shards differ", "UPDATE prices SET amount = 0.1"),
-        (target, "UPDATE stock SET used_count = 1 WHERE depot_id = 1", "public.stock: the shards differ", "UPDATE stock SET used_count = 0"),
+        (target, UNGUARDED_SQL + "UPDATE stock SET used_count = 1 WHERE depot_id = 1", "public.stock: the shards differ",
+         UNGUARDED_SQL + "UPDATE stock SET used_count = 0"),
     ]:
         shard.run_sql(sql)
         require_failure(lambda: shard_set.run_command("move", 1, 1), expected)
         shard.run_sql(correction)
+    require_failure(lambda: target.run_sql("UPDATE stock SET used_count = 1 WHERE depot_id = 1"), "another shard has the shard key 1")
     require_failure(lambda: shard_set.run_command("assign", 1, 0), "is moving")
     shard_set.run_command("move", 1, 1)
     require_promise((read_rows(target, 1), read_rows(target, 3)) == rows, "the rows differ")

@@ -41,7 +41,13 @@ enum Action {
     /// End a move that has not switched, and delete its copy.
     Cancel(MoveArguments),
     /// Delete the rows that a finished move has left on the old shard. Back the new shard up first.
-    Purge(MoveArguments),
+    Purge {
+        #[command(flatten)]
+        arguments: MoveArguments,
+        /// Also delete the rows that are not proven to have moved unchanged. They may be the only copy.
+        #[arg(long)]
+        discard_unproven_rows: bool,
+    },
     /// Stop the writes of the key's devices. They keep working offline.
     Fence { key: String },
     /// Serve the key on a shard, and move its devices' write streams and rejections there, but no rows.
@@ -86,10 +92,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .await?;
             println!("cancelled the move of key {:?}", arguments.key);
         }
-        Action::Purge(arguments) => {
-            let row_count =
-                muster_server::purge_shard_key(arguments.create_options(urls, &report_progress))
-                    .await?;
+        Action::Purge { arguments, discard_unproven_rows } => {
+            let row_count = muster_server::purge_shard_key(
+                arguments.create_options(urls, &report_progress),
+                *discard_unproven_rows,
+            )
+            .await?;
             println!("deleted {row_count} former rows of key {:?}", arguments.key);
         }
         Action::List(output) => {

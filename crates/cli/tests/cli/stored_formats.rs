@@ -63,8 +63,13 @@ fn node_serves_a_later_compatible_schema_and_deploy_refuses_it() {
     let mut cluster = Cluster::start(0);
     cluster.run_sql("UPDATE muster.migrations SET extended_to = extended_to + 1");
     cluster.add_node(|_| {});
-    let deploy =
-        ["deploy", crate::tickets::TICKETS_DIRECTORY, "--database-url", &cluster.database_url];
+    let deploy = [
+        "deploy",
+        crate::tickets::TICKETS_DIRECTORY,
+        "--keep-old",
+        "--database-url",
+        &cluster.database_url,
+    ];
     cluster.run_sql(crate::tickets::TICKETS_SCHEMA_SQL);
     assert_contains(&expect_failure(run_muster(&deploy)), "upgrade this program");
 }

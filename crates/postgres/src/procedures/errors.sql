@@ -74,7 +74,8 @@ DECLARE
     diagnosis jsonb := coalesce(diagnoses -> state, diagnoses -> left(state, 2), diagnoses -> '');
     test text := coalesce(diagnosis ->> 'test', CASE WHEN state = 'P0001' THEN 'always' WHEN left(state, 2) = '23' THEN 'values' ELSE 'never' END);
 BEGIN
-    IF muster.has_caused_failure(failure, test, mutation_id, arguments) THEN
+    -- A write of a row whose shard key another shard has can never succeed here.
+    IF failure ->> 'constraint' = 'muster_moved_key' OR muster.has_caused_failure(failure, test, mutation_id, arguments) THEN
         RETURN jsonb_build_object('code', state, 'reason', coalesce(diagnosis ->> 'rejection_reason', message), 'detail', detail);
     ELSIF diagnosis IS NOT NULL THEN
         RAISE USING ERRCODE = state, MESSAGE = coalesce(diagnosis ->> 'wait_reason', message), DETAIL = detail, CONSTRAINT = 'muster_wait';

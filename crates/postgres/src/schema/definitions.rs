@@ -196,6 +196,16 @@ impl DefinitionStates {
         self.decisions.get(&id) == Some(&Decision::Retire)
     }
 
+    /// The id of a catalog with a served definition that no catalog of `other` has.
+    pub fn find_incomplete_catalog(&self, other: &Self) -> Option<DefinitionId> {
+        let other_ids = BTreeSet::from_iter(other.catalogs.iter().flat_map(list_ids));
+        let is_missing = |id: DefinitionId| !self.is_retired(id) && !other_ids.contains(&id);
+        self.catalogs
+            .iter()
+            .find(|catalog| list_ids(catalog).any(is_missing))
+            .map(|catalog| catalog.id)
+    }
+
     /// The catalogs that are not retired, oldest first.
     pub(super) fn get_catalogs(&self) -> &[Catalog] {
         &self.catalogs

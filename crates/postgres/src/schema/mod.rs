@@ -54,6 +54,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/20_shards.sql"),
     include_str!("migrations/21_transactions.sql"),
     include_str!("migrations/22_compatible_versions.sql"),
+    include_str!("migrations/23_move_proofs.sql"),
 ];
 /// The last migration that a node must know. Nodes that know it keep running beside the later ones, which
 /// therefore only add to the schema. Release 0.4.0 takes the number of rows in `muster.migrations` for the

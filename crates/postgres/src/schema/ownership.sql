@@ -10,7 +10,7 @@ BEGIN
             WHERE relnamespace = n.oid AND relkind IN ('r', 'p', 'v', 'S')
             UNION ALL SELECT 'ROUTINE ' || oid::regprocedure, proowner FROM pg_proc
             -- The trigger of a move reads tables with the privileges of the role that began the move.
-            WHERE pronamespace = n.oid AND proname !~ '^record_move_[0-9a-f]{16}_[0-9]+$'
+            WHERE pronamespace = n.oid AND proname !~ '^(record_move|guard_key)_[0-9a-f]{16}_[0-9]+$'
             UNION ALL SELECT 'PUBLICATION muster', pubowner FROM pg_publication WHERE pubname = 'muster'
         ) AS objects (object, owner_id)
         WHERE nspname = 'muster' AND owner_id <> nspowner

@@ -13,7 +13,9 @@ use crate::ServerError;
 const TAKEOVER_CONCURRENCY: usize = 16;
 const NEW_ID_SQL: &str = "UPDATE muster.database_ids SET is_own = false; \
     INSERT INTO muster.database_ids VALUES (gen_random_uuid(), true); \
-    CALL muster.create_hash_secret()";
+    CALL muster.create_hash_secret(); \
+    DELETE FROM muster.shard_keys; \
+    UPDATE muster.shard_devices SET is_owned = false";
 const FENCE_SQL: &str = "SELECT muster.invalidate_table('muster', $1::text || $2::text)";
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -30,14 +32,14 @@ pub struct ShardKey {
     pub move_state: Option<String>,
 }
 
+pub(super) async fn connect_shard(url: &str) -> Result<Client, ServerError> {
+    let client = connect(url).await?;
+    client.batch_execute("SET synchronous_commit = on").await?;
+    Ok(client)
+}
+
 async fn connect_shards(urls: &[String]) -> Result<Vec<Client>, ServerError> {
-    try_join_all(urls.iter().map(async |url| {
-        let client = connect(url).await?;
-        let sql = "SET synchronous_commit = on";
-        client.batch_execute(sql).await?;
-        Ok(client)
-    }))
-    .await
+    try_join_all(urls.iter().map(|url| connect_shard(url))).await
 }
 
 async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
@@ -58,7 +60,7 @@ async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
 }
 
 /// A shard's id and secret say which shard has decided a write, and so which one has lost it in a restore.
-async fn require_distinct_ids(clients: &[Client]) -> Result<(), ServerError> {
+pub(super) async fn require_distinct_shards(clients: &[Client]) -> Result<(), ServerError> {
     let mut known = Vec::<(uuid::Uuid, Vec<u8>)>::new();
     for (index, client) in clients.iter().enumerate() {
         let sql = "SELECT id, secret FROM muster.database_ids, muster.hash_secret WHERE is_own";
@@ -107,13 +109,23 @@ pub(super) async fn copy_revocations(
     Ok(())
 }
 
-/// Tells `target` which epochs a restore has ended on the shard that has `key`.
+/// Tells `target` the epochs of the shard that has `key`, and which of them a restore has ended.
 pub(super) async fn copy_restored_epochs(
     clients: &[Client],
     target: &Client,
     key: &str,
 ) -> Result<(), ServerError> {
     for client in clients {
+        let sql = "SELECT ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs UNION TABLE muster.source_epochs)
+            FROM muster.shard_keys WHERE shard_key = $1";
+        // The target's own epochs would outlast their loss in a restore.
+        if !std::ptr::eq(client, target)
+            && let Some(row) = client.query_opt(sql, &[&key]).await?
+        {
+            let sql = "INSERT INTO muster.source_epochs SELECT unnest($1::bigint[])
+                EXCEPT SELECT epoch FROM muster.clock_marks EXCEPT SELECT epoch FROM muster.epochs ORDER BY 1 ON CONFLICT DO NOTHING";
+            target.execute(sql, &[&row.get::<_, Vec<i64>>(0)]).await?;
+        }
         // A shard without a deployment has no functions, and no restore.
         let sql = "SELECT FROM muster.shard_keys WHERE shard_key = $1
             AND EXISTS (SELECT FROM muster.restores UNION ALL SELECT FROM muster.moved_epochs)";
@@ -253,7 +265,7 @@ pub(super) async fn prepare_target(
     target: &Client,
     key: &str,
 ) -> Result<(), ServerError> {
-    require_distinct_ids(clients).await?;
+    require_distinct_shards(clients).await?;
     share_database_ids(clients).await?;
     copy_revocations(clients, target).await?;
     copy_restored_epochs(clients, target, key).await?;
@@ -276,8 +288,10 @@ pub(super) async fn insert_key(
 ) -> Result<i64, ServerError> {
     // The clock keeps the generation above those that a restore of the last shard has lost.
     let sql = "INSERT INTO muster.shard_keys
-        VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())))
-        ON CONFLICT (shard_key) DO UPDATE SET is_fenced = false, generation = excluded.generation
+        VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())),
+                (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores))
+        ON CONFLICT (shard_key) DO UPDATE
+        SET is_fenced = false, generation = excluded.generation, checked_restore_us = excluded.checked_restore_us
         RETURNING generation";
     Ok(target.query_one(sql, &[&key, &generation_max]).await?.get(0))
 }
@@ -291,17 +305,34 @@ pub async fn assign_shard_key(
 ) -> Result<(), ServerError> {
     let clients = lock_key(urls, key).await?;
     let target = get_shard(&clients, shard_index)?;
-    for other in read_keys(&clients).await? {
-        if other.key == key && other.shard_index != shard_index && !other.is_fenced {
+    let generations = read_generations(&clients, key).await?;
+    let generation_max = generations.iter().copied().fold(0, i64::max);
+    let (own_entries, other_entries): (Vec<_>, Vec<_>) = (read_keys(&clients).await?.into_iter())
+        .filter(|entry| entry.key == key)
+        .partition(|entry| entry.shard_index == shard_index);
+    for other in &other_entries {
+        let index = other.shard_index;
+        if !other.is_fenced {
             return Err(ServerError::Operation(format!(
-                "shard {} serves the key {key:?}; move it, or fence it and copy its rows first",
-                other.shard_index
+                "shard {index} serves the key {key:?}; move it, or fence it and copy its rows first"
+            )));
+        } else if !own_entries.is_empty() && generations[index] > generations[shard_index] {
+            return Err(ServerError::Operation(format!(
+                "shard {shard_index} has the key {key:?} as it was before it went to shard {index}; assign it to shard {index}"
             )));
         }
     }
-    release_moved_key(&clients, target, key).await?;
+    let has_other_owner = own_entries.is_empty() && !other_entries.is_empty();
+    release_moved_key(&clients, target, key, has_other_owner).await?;
     prepare_target(&clients, target, key).await?;
-    let generation_max = read_generations(&clients, key).await?.into_iter().fold(0, i64::max);
+    if !own_entries.is_empty() {
+        // The shard may be restored. Only its earlier generation lets a takeover find the writes that its rows lack.
+        target
+            .execute("UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $1", &[&key])
+            .await?;
+        finish_assignment(urls, &clients, key, shard_index, generation_max).await?;
+        return insert_key(target, key, generation_max).await.map(drop);
+    }
     let generation = insert_key(target, key, generation_max).await?;
     finish_assignment(urls, &clients, key, shard_index, generation).await
 }

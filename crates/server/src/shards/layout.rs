@@ -1,6 +1,6 @@
 //! An application's `shards.toml`, which says how each table reaches the shard key, and the SQL that follows from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::quote_literal;
 use muster_postgres::Client;
@@ -48,10 +48,16 @@ pub fn create_layout_sql(content: &str) -> Result<String, ServerError> {
 #[derive(Clone, Deserialize)]
 pub(super) struct Table {
     pub name: String,
-    is_partitioned: bool,
+    pub is_partitioned: bool,
     pub columns: Vec<Column>,
     pub primary_key: Vec<String>,
+    /// If two shards differ in it, a range of primary keys can have other rows on each.
+    pub key_collations: String,
+    /// Also those of its partitions, and those that are not validated.
     pub foreign_keys: Vec<ForeignKey>,
+    pub deferrable_constraints: Vec<DeferrableConstraint>,
+    /// A trigger or a rule that the insertion or deletion of a row would fire despite `session_replication_role`.
+    replica_hook: Option<String>,
     /// Those that fill a column of a unique index.
     pub sequences: Vec<Sequence>,
     #[serde(skip)]
@@ -65,14 +71,28 @@ pub(super) struct Column {
     pub name: String,
     pub type_name: String,
     pub is_generated: bool,
+    virtual_expression: Option<String>,
 }
 
 #[derive(Clone, Deserialize)]
 pub(super) struct ForeignKey {
     pub name: String,
     pub table_name: String,
+    is_validated: bool,
+    is_deferrable: bool,
+    /// The only partitions that have it, and the only ones to which it refers.
+    partition_ids: Option<Vec<u32>>,
+    referenced_partition_ids: Option<Vec<u32>>,
     /// Each referencing column, with the referenced one.
-    columns: Vec<(String, String)>,
+    pub columns: Vec<(String, String)>,
+}
+
+/// A unique or exclusion constraint that a trigger enforces.
+#[derive(Clone, Deserialize)]
+pub(super) struct DeferrableConstraint {
+    pub name: String,
+    /// The condition that the row `own` violates it.
+    pub conflict: String,
 }
 
 #[derive(Clone, Deserialize)]
@@ -80,7 +100,10 @@ pub(super) struct Sequence {
     pub name: String,
     pub column: String,
     pub is_ascending: bool,
+    pub start: i64,
     pub end: i64,
+    /// The column's default, unless the column is a number with the sequence's value.
+    pub expression: Option<String>,
 }
 
 #[derive(Clone)]
@@ -89,16 +112,27 @@ pub(super) enum KeyPath {
     Reference(ForeignKey),
 }
 
+/// A conjunct that limits the row `alias` to the partitions `ids`.
+fn format_partition_filter(alias: &str, ids: Option<&Vec<u32>>) -> String {
+    let format_ids = |ids: &Vec<u32>| Vec::from_iter(ids.iter().map(u32::to_string)).join(",");
+    ids.map_or(String::new(), |ids| {
+        format!(" AND {alias}.tableoid = ANY ('{{{}}}')", format_ids(ids))
+    })
+}
+
 impl ForeignKey {
     pub fn format_join(&self, child: &str, parent: &str) -> String {
         let pairs = self.columns.iter().map(|(from, to)| format!("{parent}.{to} = {child}.{from}"));
         Vec::from_iter(pairs).join(" AND ")
+            + &format_partition_filter(child, self.partition_ids.as_ref())
+            + &format_partition_filter(parent, self.referenced_partition_ids.as_ref())
     }
 
     /// The condition that `child` refers to a row.
     pub fn format_presence(&self, child: &str) -> String {
         let columns = self.columns.iter().map(|(from, _)| format!("{child}.{from}"));
         format!("num_nulls({}) = 0", Vec::from_iter(columns).join(", "))
+            + &format_partition_filter(child, self.partition_ids.as_ref())
     }
 }
 
@@ -140,16 +174,24 @@ impl Table {
         Vec::from_iter(casts).join(", ")
     }
 
-    fn find_column(&self, quoted_name: &str) -> Result<String, ServerError> {
+    pub fn list_column_names(&self) -> Vec<String> {
+        self.columns.iter().map(|column| column.name.clone()).collect()
+    }
+
+    pub fn find_column(&self, quoted_name: &str) -> Result<&Column, ServerError> {
         let column = self.columns.iter().find(|column| column.name == quoted_name);
-        column.map(|column| column.name.clone()).ok_or_else(|| {
+        column.ok_or_else(|| {
             create_layout_error(format!("{} has no column {quoted_name}", self.name))
         })
     }
 
     /// Of the foreign keys that have `column`, the one with the fewest columns.
     fn find_reference(&self, column: &str) -> Result<ForeignKey, ServerError> {
-        let references = self.foreign_keys.iter();
+        let references = self.foreign_keys.iter().filter(|reference| {
+            reference.is_validated
+                && reference.partition_ids.is_none()
+                && reference.referenced_partition_ids.is_none()
+        });
         let mut references = Vec::from_iter(
             references.filter(|reference| reference.columns.iter().any(|pair| pair.0 == column)),
         );
@@ -169,6 +211,7 @@ impl Table {
 pub(super) struct Layout {
     /// Every table, each after the one through which it reaches the key.
     pub tables: Vec<Table>,
+    pub ignored_names: Vec<String>,
     pub key_literal: String,
 }
 
@@ -199,7 +242,7 @@ impl Layout {
         for ((name, column), is_reference) in paths {
             let (name, column) = resolve_names(name, column).await?;
             let table = tables.get_mut(&name).ok_or_else(|| create_missing_error(&name))?;
-            let column = table.find_column(&column)?;
+            let column = table.find_column(&column)?.name.clone();
             let path = match is_reference {
                 true => KeyPath::Reference(table.find_reference(&column)?),
                 false => KeyPath::Column(column),
@@ -215,12 +258,14 @@ impl Layout {
         let is_undeclared = |table: &&Table| table.key_path.is_none() && !table.is_shared;
         let mut undeclared_names =
             Vec::from_iter(tables.values().filter(is_undeclared).map(|table| table.name.as_str()));
+        let mut ignored_names = Vec::new();
         for name in &declarations.ignored {
             let name = resolve_names(name, "").await?.0;
             if tables.get(&name).is_some_and(|table| !is_undeclared(&table)) {
                 return Err(create_layout_error(format!("{name} is declared twice")));
             }
             undeclared_names.retain(|undeclared_name| *undeclared_name != name);
+            ignored_names.push(name);
         }
         if is_complete && !undeclared_names.is_empty() {
             return Err(create_layout_error(format!(
@@ -228,7 +273,19 @@ impl Layout {
                 undeclared_names.join(", ")
             )));
         }
-        Ok(Self { tables: sort_tables(&tables)?, key_literal: quote_literal(key) })
+        Ok(Self { tables: sort_tables(&tables)?, ignored_names, key_literal: quote_literal(key) })
+    }
+
+    /// Fails if the application would take a copy for new rows, or a purge for their deletion.
+    pub fn check_replica_hooks(&self) -> Result<(), ServerError> {
+        let hook = self
+            .iter_moved_tables()
+            .find_map(|table| Some((&table.name, table.replica_hook.as_ref()?)));
+        hook.map_or(Ok(()), |(table, hook)| {
+            Err(ServerError::Operation(format!(
+                "the {hook} of {table} would fire for each copied or purged row; enable it without ALWAYS or REPLICA until the key is purged"
+            )))
+        })
     }
 
     pub fn find_table(&self, name: &str) -> Option<&Table> {
@@ -237,6 +294,72 @@ impl Layout {
 
     pub fn find_parent(&self, table: &Table) -> Option<&Table> {
         self.find_table(table.get_parent_name()?)
+    }
+
+    /// Each foreign key to `table`, with the table that has it.
+    pub fn iter_references_to<'a>(
+        &'a self,
+        table: &'a Table,
+    ) -> impl Iterator<Item = (&'a Table, &'a ForeignKey)> {
+        let references = self
+            .tables
+            .iter()
+            .flat_map(|child| child.foreign_keys.iter().map(move |reference| (child, reference)));
+        references.filter(|(_, reference)| reference.table_name == table.name)
+    }
+
+    /// The foreign keys by which other tables reach the key through `table`.
+    fn iter_paths_to<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a ForeignKey> {
+        self.tables.iter().filter_map(|child| match &child.key_path {
+            Some(KeyPath::Reference(reference)) if reference.table_name == table.name => {
+                Some(reference)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn is_parent(&self, table: &Table) -> bool {
+        self.iter_paths_to(table).next().is_some()
+    }
+
+    /// Whether a row of `table` can be without its parent, or its children without it, until the commit.
+    pub fn has_deferrable_path(&self, table: &Table) -> bool {
+        matches!(&table.key_path, Some(KeyPath::Reference(reference)) if reference.is_deferrable)
+            || self.iter_paths_to(table).any(|reference| reference.is_deferrable)
+    }
+
+    /// In a row trigger, whether the old and the new row exist and have the key. Their virtual columns are NULL there.
+    pub fn format_trigger_memberships(&self, table: &Table) -> [String; 2] {
+        let key_column = match &table.key_path {
+            Some(KeyPath::Column(name)) => table.find_column(name).ok(),
+            _ => None,
+        };
+        [("OLD", "INSERT"), ("NEW", "DELETE")].map(|(alias, operation)| {
+            let membership = match key_column {
+                Some(Column { virtual_expression: Some(expression), type_name, .. }) => format!(
+                    "(SELECT ({expression})::{type_name} = {} FROM (SELECT {alias}.*) AS own)",
+                    self.key_literal
+                ),
+                _ => self.format_membership(table, alias),
+            };
+            format!("(TG_OP <> '{operation}' AND {membership})")
+        })
+    }
+
+    /// In a row trigger, whether the children of the old row refer to another row, whose membership is not `was_member`.
+    pub fn format_replacement(&self, table: &Table, was_member: &str) -> String {
+        let conditions = BTreeSet::from_iter(self.iter_paths_to(table).map(|reference| {
+            let [old, new, own] = ["OLD", "NEW", "own"].map(|alias| {
+                Vec::from_iter(reference.columns.iter().map(|(_, name)| format!("{alias}.{name}"))).join(", ")
+            });
+            format!(
+                " OR TG_OP <> 'INSERT' AND ({old}) IS DISTINCT FROM ({new})
+                  AND EXISTS (SELECT FROM {} AS own WHERE ({own}) = ({old}) AND {} IS DISTINCT FROM {was_member})",
+                table.format_relation(),
+                self.format_membership(table, "own")
+            )
+        }));
+        format!("(false{})", String::from_iter(conditions))
     }
 
     /// The tables with rows of the key. An index counts only those.

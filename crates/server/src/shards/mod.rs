@@ -53,6 +53,8 @@ struct ShardState {
     /// The time of its last declaration of a restore.
     restored_at_us: Option<i64>,
     epochs: Vec<i64>,
+    /// Only for the own shard: the epochs of the shards from which keys have come.
+    source_epochs: Vec<i64>,
     /// Only for the own shard: the rows of a key are being copied to it.
     is_move_target: bool,
     /// A shard that is not upgraded yet records none.
@@ -65,11 +67,15 @@ struct KeyState {
     /// A shard of an earlier version has none.
     #[serde(default)]
     generation: i64,
+    /// The shard's `restored_at_us` when no other shard had a later generation.
+    checked_restore_us: Option<i64>,
 }
 
 struct Shard {
     connection: ControlConnection,
     is_own: bool,
+    /// Its URL precedes the own shard's in the configuration.
+    is_earlier: bool,
     state: ArcSwap<ShardState>,
     /// The first attempt to read `state` has ended.
     is_polled: AtomicBool,
@@ -85,6 +91,7 @@ impl Shard {
         Self {
             connection,
             is_own: false,
+            is_earlier: false,
             state: ArcSwap::default(),
             is_polled: false.into(),
             is_reachable: false.into(),
@@ -101,9 +108,9 @@ impl Shard {
         // Another shard may not be upgraded yet.
         let sql = &match self.is_own {
             true => format!(
-                "{sql} UNION SELECT epoch FROM muster.moved_epochs), EXISTS (TABLE muster.key_copies)"
+                "{sql} UNION SELECT epoch FROM muster.moved_epochs), EXISTS (TABLE muster.key_copies), ARRAY(TABLE muster.source_epochs)"
             ),
-            false => format!("{sql}), false"),
+            false => format!("{sql}), false, ARRAY[]::bigint[]"),
         };
         let (rows, urls) =
             tokio::try_join!(self.connection.query(sql, &[]), read_ready_urls(&self.connection))?;
@@ -123,6 +130,7 @@ impl Shard {
             has_takeovers: rows[0].get(4),
             epochs: rows[0].get(5),
             is_move_target: rows[0].get(6),
+            source_epochs: rows[0].get(7),
         }));
         Ok(())
     }
@@ -144,7 +152,10 @@ pub(crate) struct Shards {
 impl Shards {
     /// A URL in `urls` may lead to the own shard, at the cost of one more statement per takeover.
     pub fn new(own_url: &str, urls: &[String]) -> Self {
-        let others = urls.iter().filter(|url| *url != own_url).map(|url| Shard::new(url));
+        let own_index = urls.iter().position(|url| url == own_url).unwrap_or(0);
+        let others = urls.iter().enumerate().filter(|(_, url)| *url != own_url);
+        let others =
+            others.map(|(index, url)| Shard { is_earlier: index < own_index, ..Shard::new(url) });
         Self {
             own: Shard { is_own: true, ..Shard::new(own_url) },
             others: others.collect(),
@@ -185,7 +196,37 @@ impl Shards {
                 let _ = tokio::time::timeout(interval, fence).await;
             }
         }));
-        tokio::join!(polls, self.run_takeovers());
+        let checks = async {
+            loop {
+                if let Err(error) = self.check_restored_keys().await {
+                    tracing::warn!(%error, "this shard is restored, and serves no key until every other shard has answered");
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                tokio::time::sleep(MOVE_POLL_INTERVAL).await;
+            }
+        };
+        tokio::join!(polls, checks, self.run_takeovers());
+    }
+
+    /// Asks the other shards about each key that this one lists since a restore, and fences those that have moved.
+    async fn check_restored_keys(&self) -> Result<(), ServerError> {
+        let state = self.own.state.load_full();
+        for (key, entry) in &state.keys {
+            if !entry.is_fenced && entry.checked_restore_us != state.restored_at_us {
+                let is_outdated = self.has_later_assignment(key).await?;
+                let parameters = [
+                    (key as _, Type::TEXT),
+                    (&entry.generation as _, Type::INT8),
+                    (&state.restored_at_us as _, Type::INT8),
+                    (&is_outdated as _, Type::BOOL),
+                ];
+                self.own
+                    .connection
+                    .query("SELECT muster.record_key_check($1, $2, $3, $4)", &parameters)
+                    .await?;
+            }
+        }
+        Ok(())
     }
 
     /// Makes this shard take over again the devices whose writes `restored` has decided. That finds
@@ -217,8 +258,23 @@ impl Shards {
     }
 
     pub fn is_own_key(&self, key: &str) -> bool {
-        self.others.iter().all(|shard| shard.is_polled.load(Ordering::Acquire))
-            && self.is_served(&self.own.state.load(), key)
+        let state = self.own.state.load();
+        let Some(entry) = state.keys.get(key) else { return false };
+        // A copy of a shard lists its keys with the same generations, and is added after it.
+        let is_original = |other: &Shard| {
+            other.is_earlier
+                && other
+                    .state
+                    .load()
+                    .keys
+                    .get(key)
+                    .is_some_and(|other| other.generation == entry.generation)
+        };
+        self.others
+            .iter()
+            .all(|shard| shard.is_polled.load(Ordering::Acquire) && !is_original(shard))
+            && entry.checked_restore_us == state.restored_at_us
+            && self.is_served(&state, key)
     }
 
     /// A shard that is restored to a time before a move lists the key too, with a lower generation.
@@ -252,7 +308,8 @@ impl Shards {
         let is_restored = self.own.state.load().restored_at_us.is_some();
         let is_unknown = |shard: &Shard| !is_restored && shard.state.load().database_id.is_none();
         !has_epoch(&self.own)
-            && self.others.iter().any(|other| has_epoch(other) || is_unknown(other))
+            && (self.own.state.load().source_epochs.contains(&epoch.cast_signed())
+                || self.others.iter().any(|other| has_epoch(other) || is_unknown(other)))
     }
 
     pub fn has_other_restore_after(&self, time_us: i64) -> bool {

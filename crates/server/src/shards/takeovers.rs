@@ -139,7 +139,7 @@ impl Shards {
     }
 
     /// Asks the shards, because one may have been unreachable since this node started.
-    async fn has_later_assignment(&self, key: &str) -> Result<bool, ServerError> {
+    pub(super) async fn has_later_assignment(&self, key: &str) -> Result<bool, ServerError> {
         let parameters = [(&key as _, Type::TEXT)];
         let shards = [&self.own].into_iter().chain(&self.others);
         let results =

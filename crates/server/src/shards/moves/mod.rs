@@ -5,18 +5,25 @@
 
 mod capture;
 mod devices;
+mod guards;
+mod purge;
 mod rows;
+mod triggers;
+mod validity;
 
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
 
-use muster_postgres::Client;
+use muster_postgres::{Client, DefinitionStates};
 use tokio_postgres::error::SqlState;
+use tokio_postgres::types::Json;
 use uuid::Uuid;
 
+pub use self::purge::purge_shard_key;
 use self::rows::{Copier, CopyPosition};
 use super::keys::{
-    copy_restored_epochs, copy_revocations, finish_assignment, get_shard, insert_key, lock_key,
-    mark_fenced, prepare_target, read_generations,
+    connect_shard, copy_restored_epochs, copy_revocations, finish_assignment, get_shard,
+    insert_key, lock_key, mark_fenced, prepare_target, read_generations, require_distinct_shards,
 };
 use super::layout::{LAYOUT_FILE, Layout};
 use crate::ServerError;
@@ -175,7 +182,7 @@ pub async fn move_shard_key(
         let mut switched_at = None;
         if unfinished_move.state == "copying" {
             let (round_id, started_at) =
-                copy_and_switch(clients, &unfinished_move, target, key, progress).await?;
+                copy_and_switch(options, clients, &unfinished_move, target).await?;
             (unfinished_move.round_id, switched_at) = (Some(round_id), Some(started_at));
         } else {
             // The interrupted command may not have waited for the standbys.
@@ -192,9 +199,10 @@ pub async fn move_shard_key(
         }
         copy_revocations(clients, target).await?;
         finish_assignment(options.urls, clients, key, target_index, generation).await?;
+        guards::drop_guards(target, key, progress).await?;
         let sql = "WITH devices AS (DELETE FROM muster.moved_devices WHERE move_id = $1)
-            UPDATE muster.key_moves SET state = 'finished' WHERE id = $1";
-        source.execute(sql, &[&unfinished_move.id]).await?;
+            UPDATE muster.key_moves SET state = 'finished', generation = $2 WHERE id = $1";
+        source.execute(sql, &[&unfinished_move.id, &generation]).await?;
         Ok(())
     };
     options.run_with_retries(run_move).await
@@ -237,6 +245,7 @@ async fn begin_move(
             "no {LAYOUT_FILE} is deployed on shard {source_index}; add it to the application, and deploy that"
         )));
     };
+    require_distinct_shards(clients).await?;
     load_layouts(source, target, row.get(0), key).await?;
     target.batch_execute("SET LOCAL session_replication_role = replica; SELECT").await?;
     let sql =
@@ -246,6 +255,30 @@ async fn begin_move(
     Ok(())
 }
 
+/// Fails unless the target has the source's newest catalog, and each definition that an installed application may use there.
+async fn check_catalogs(source: &Client, target: &Client) -> Result<(), ServerError> {
+    let sql = "SELECT ARRAY(SELECT encode(id, 'hex') FROM muster.catalogs WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment)";
+    let source_ids: Vec<String> = source.query_one(sql, &[]).await?.get(0);
+    let target_ids: Vec<String> = target.query_one(sql, &[]).await?.get(0);
+    if let Some(id) = source_ids.last().filter(|id| !target_ids.contains(id)) {
+        return Err(create_error(format!("the target lacks the catalog {id}; deploy it there")));
+    } else if source_ids.iter().all(|id| target_ids.contains(id)) {
+        return Ok(());
+    }
+    let (states, target_states) = tokio::try_join!(
+        DefinitionStates::load_recorded(source),
+        DefinitionStates::load_recorded(target)
+    )?;
+    match states.find_incomplete_catalog(&target_states) {
+        None => Ok(()),
+        Some(catalog_id) => Err(create_error(format!(
+            "the target lacks definitions of the earlier catalog {:016x}, which installed applications may use; deploy that version \
+             of the application there and then the newest again, or retire that catalog",
+            u64::from_be_bytes(catalog_id.0)
+        ))),
+    }
+}
+
 /// Fails unless the target has the source's catalogs, and the same columns in each table that is copied or compared.
 async fn load_layouts(
     source: &Client,
@@ -253,12 +286,7 @@ async fn load_layouts(
     content: &str,
     key: &str,
 ) -> Result<[Layout; 2], ServerError> {
-    let sql = "SELECT ARRAY(SELECT encode(id, 'hex') FROM muster.catalogs WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment)";
-    let newest_id = source.query_one(sql, &[]).await?.get::<_, Vec<String>>(0).pop();
-    let target_ids: Vec<String> = target.query_one(sql, &[]).await?.get(0);
-    if let Some(id) = newest_id.filter(|id| !target_ids.contains(id)) {
-        return Err(create_error(format!("the target lacks the catalog {id}; deploy it there")));
-    }
+    check_catalogs(source, target).await?;
     let (layout, target_layout) = tokio::try_join!(
         Layout::load(source, content, key, true),
         Layout::load(target, content, key, false)
@@ -278,6 +306,8 @@ async fn load_layouts(
         let sql = format!("SELECT {membership} FROM {} AS own LIMIT 0", table.format_relation());
         tokio::try_join!(source.batch_execute(&sql), target.batch_execute(&sql))?;
     }
+    layout.check_replica_hooks()?;
+    target_layout.check_replica_hooks()?;
     Ok([layout, target_layout])
 }
 
@@ -288,13 +318,21 @@ async fn delete_copy(
     kept_id: Option<i64>,
     progress: Progress<'_>,
 ) -> Result<(), ServerError> {
-    let sql =
-        "SELECT layout FROM muster.key_copies WHERE shard_key = $1 AND move_id IS DISTINCT FROM $2";
+    let sql = "SELECT layout, move_id, was_purged, table_index > 0 OR last_key IS NOT NULL FROM muster.key_copies
+        WHERE shard_key = $1 AND move_id IS DISTINCT FROM $2";
     let Some(row) = target.query_opt(sql, &[&key, &kept_id]).await? else { return Ok(()) };
-    if !has_key(target, key).await? {
-        rows::delete_rows(target, &Layout::load(target, row.get(0), key, false).await?, progress)
+    let is_served = has_key(target, key).await?;
+    let layout = Layout::load(target, row.get(0), key, false).await?;
+    // Before the first range, any row of the key is the target's own.
+    if !is_served && row.get(3) {
+        rows::delete_rows(target, &layout, |_| "NULL".to_owned(), async |_, _| Ok(()), progress)
             .await?;
     }
+    match !is_served && row.get(2) {
+        true => guards::guard_purged_key(target, &layout, key, progress).await?,
+        false => guards::drop_guards(target, key, progress).await?,
+    }
+    rows::delete_proofs(target, row.get(1)).await?;
     target.execute("DELETE FROM muster.key_copies WHERE shard_key = $1", &[&key]).await?;
     Ok(())
 }
@@ -307,44 +345,62 @@ async fn open_copy(
     progress: Progress<'_>,
 ) -> Result<CopyPosition, ServerError> {
     delete_copy(target, key, Some(key_move.id), progress).await?;
-    let sql = "SELECT table_index, last_key FROM muster.key_copies WHERE shard_key = $1";
-    if let Some(row) = target.query_opt(sql, &[&key]).await? {
-        return Ok(CopyPosition {
-            table_index: row.get::<_, i32>(0) as usize,
-            last_key: row.get(1),
-        });
-    }
-    if let Some(name) = rows::find_table_with_rows(target, layout).await? {
+    let sql = "INSERT INTO muster.key_copies (shard_key, move_id, layout, was_purged) VALUES ($1, $2, $3, $4)
+        ON CONFLICT (shard_key) DO UPDATE SET round_id = NULL RETURNING table_index, last_key";
+    let was_purged = guards::has_guards(target, key).await?;
+    let row = target.query_one(sql, &[&key, &key_move.id, &key_move.layout, &was_purged]).await?;
+    let position =
+        CopyPosition { table_index: row.get::<_, i32>(0) as usize, last_key: row.get(1) };
+    guards::guard_copy(target, layout, key, progress).await?;
+    if position.table_index == 0
+        && position.last_key.is_none()
+        && let Some(name) = rows::find_table_with_rows(target, layout).await?
+    {
+        delete_copy(target, key, None, progress).await?;
         return Err(create_error(format!(
             "the target already has rows of the key {key:?} in {name}; delete them and repeat the move, or cancel it"
         )));
     }
-    capture::drop_constraints(target, key, progress).await?;
-    let sql = "INSERT INTO muster.key_copies (shard_key, move_id, layout) VALUES ($1, $2, $3)";
-    target.execute(sql, &[&key, &key_move.id, &key_move.layout]).await?;
-    Ok(CopyPosition { table_index: 0, last_key: None })
+    Ok(position)
 }
 
 /// Returns the id of the last round, and when the key's writers began to wait.
 async fn copy_and_switch(
+    options: MoveOptions<'_>,
     clients: &[Client],
     key_move: &KeyMove,
     target: &Client,
-    key: &str,
-    progress: Progress<'_>,
 ) -> Result<(i64, Instant), ServerError> {
+    let (key, progress) = (options.key, options.report_progress);
     let source = &clients[key_move.source_index];
-    let [layout, _] = load_layouts(source, target, &key_move.layout, key).await?;
+    let [layout, target_layout] = load_layouts(source, target, &key_move.layout, key).await?;
     prepare_target(clients, target, key).await?;
-    let position = open_copy(target, &layout, key_move, key, progress).await?;
     capture::create_triggers(source, &layout, key_move.id, progress).await?;
-    let schema_version = capture::read_schema_version(source, key_move.id).await?;
+    let position = open_copy(target, &target_layout, key_move, key, progress).await?;
+    let trigger_names =
+        [capture::format_trigger_name(key_move.id), guards::format_trigger_name(key)];
+    let read_schema_versions = async || {
+        tokio::try_join!(
+            capture::read_schema_version(source, &layout, &trigger_names[0]),
+            capture::read_schema_version(target, &target_layout, &trigger_names[1])
+        )
+    };
+    let schema_versions = read_schema_versions().await?;
+    let check_schemas = async || {
+        if read_schema_versions().await? == schema_versions {
+            return Ok(());
+        }
+        let cause =
+            "a table of the source or the target was altered, so the rows are compared again";
+        Err(muster_postgres::Error::Interrupted(cause.into()).into())
+    };
     let [layout, target_layout] = &load_layouts(source, target, &key_move.layout, key).await?;
     let mut copier =
         Copier { source, target, layout, target_layout, move_id: key_move.id, position, progress };
     copier.copy_tables().await?;
     let row_count = copier.compare_tables().await?;
     progress("compared", &format!("{row_count} rows"));
+    let switcher = connect_switcher(&options.urls[key_move.source_index], source).await?;
     loop {
         copier.begin_round().await?;
         copier.commit_round().await?;
@@ -353,10 +409,11 @@ async fn copy_and_switch(
             continue;
         }
         let (round_id, started_at) = (rand::random(), Instant::now());
-        match freeze_key(&copier, key, &schema_version, round_id).await {
+        match freeze_key(&copier, &switcher, key, check_schemas, round_id).await {
             Ok(true) => return Ok((round_id, started_at)),
             Err(error) if !has_code(&error, &SqlState::LOCK_NOT_AVAILABLE) => return Err(error),
             _ => tokio::try_join!(
+                switcher.batch_execute("ROLLBACK"),
                 source.batch_execute("ROLLBACK"),
                 target.batch_execute("ROLLBACK")
             )?,
@@ -364,6 +421,23 @@ async fn copy_and_switch(
         progress("waiting", "for a transaction that writes rows of the key");
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+/// A second session on the server of `source`. No timeout ends a session that waits to send rows, so the one that holds the
+/// key's lock reads none.
+async fn connect_switcher(url: &str, source: &Client) -> Result<Client, ServerError> {
+    let switcher = connect_shard(url).await?;
+    switcher.batch_execute(SESSION_SQL).await?;
+    let read_start_time = async |client: &Client| {
+        let row = client.query_one("SELECT pg_postmaster_start_time()", &[]).await?;
+        Ok::<SystemTime, ServerError>(row.get(0))
+    };
+    if read_start_time(&switcher).await? != read_start_time(source).await? {
+        return Err(
+            muster_postgres::Error::Interrupted("the source has another primary".into()).into()
+        );
+    }
+    Ok(switcher)
 }
 
 async fn has_many_changes(source: &Client, move_id: i64) -> Result<bool, ServerError> {
@@ -375,29 +449,39 @@ async fn has_many_changes(source: &Client, move_id: i64) -> Result<bool, ServerE
 /// it returns true, transactions may be open.
 async fn freeze_key(
     copier: &Copier<'_>,
+    switcher: &Client,
     key: &str,
-    schema_version: &str,
+    check_schemas: impl AsyncFn() -> Result<(), ServerError>,
     round_id: i64,
 ) -> Result<bool, ServerError> {
     let &Copier { source, target, move_id, .. } = copier;
     // A push that waits for this lock can hold its device's row until its own timeout.
-    source.batch_execute(&format!("{BEGIN_SWITCH_SQL}; SELECT pg_advisory_xact_lock({move_id}); SET LOCAL lock_timeout = '1s'")).await?;
+    switcher.batch_execute(&format!("{BEGIN_SWITCH_SQL}; SELECT pg_advisory_xact_lock({move_id}); SET LOCAL lock_timeout = '1s'")).await?;
     if has_many_changes(source, move_id).await? {
         return Ok(false);
     }
+    source
+        .batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = '1s'")
+        .await?;
     copier.copy_changes().await?;
-    if capture::read_schema_version(source, move_id).await? != schema_version {
-        let cause = "a table of the source was altered, so the rows are compared again";
-        return Err(muster_postgres::Error::Interrupted(cause.into()).into());
-    }
     let sql = "UPDATE muster.key_copies SET round_id = $2 WHERE move_id = $1";
     target.execute(sql, &[&move_id, &round_id]).await?;
     target.batch_execute("COMMIT").await?;
-    let sql = "UPDATE muster.key_moves SET state = 'switched', round_id = $2 WHERE id = $1";
-    source.execute(sql, &[&move_id, &round_id]).await?;
-    mark_fenced(source, key).await?;
-    devices::release_devices(source, move_id, key).await?;
-    source.batch_execute("COMMIT").await?;
+    source.batch_execute("SET LOCAL synchronous_commit = off; COMMIT").await?;
+    check_schemas().await?;
+    let tables = copier.layout.iter_moved_tables();
+    let columns = BTreeMap::from_iter(tables.map(|table| (&table.name, table.list_column_names())));
+    let sql = "UPDATE muster.key_moves SET state = 'switched', round_id = $2, digest_columns = $3
+        WHERE id = $1 AND state = 'copying'";
+    if switcher.execute(sql, &[&move_id, &round_id, &Json(columns)]).await? == 0 {
+        return Err(muster_postgres::Error::Interrupted(
+            "another command has changed the move".into(),
+        )
+        .into());
+    }
+    mark_fenced(switcher, key).await?;
+    devices::release_devices(switcher, move_id, key).await?;
+    switcher.batch_execute("COMMIT").await?;
     Ok(true)
 }
 
@@ -471,43 +555,24 @@ pub async fn cancel_key_move(options: MoveOptions<'_>) -> Result<(), ServerError
     options.run_with_retries(run_cancellation).await
 }
 
-/// Deletes the rows that finished moves of the key have left on their sources. Returns their number.
-pub async fn purge_shard_key(options: MoveOptions<'_>) -> Result<u64, ServerError> {
-    let (key, progress) = (options.key, options.report_progress);
-    let run_purge = async |clients: &[Client]| {
-        let mut row_count = 0;
-        let generations = read_generations(clients, key).await?;
-        for item in
-            list_moves(clients, key).await?.iter().filter(|candidate| candidate.state == "finished")
-        {
-            let source = &clients[item.source_index];
-            if generations.iter().all(|&generation| generation <= generations[item.source_index]) {
-                return Err(create_error(format!(
-                    "no other shard has the key {key:?}, so shard {} may have its only rows",
-                    item.source_index
-                )));
-            }
-            let layout = Layout::load(source, &item.layout, key, false).await?;
-            rows::check_unreferenced(source, &layout).await?;
-            capture::add_constraints(source, &layout, key, progress).await?;
-            row_count += rows::delete_rows(source, &layout, progress).await?;
-            capture::drop_triggers(source, item.id, progress).await?;
-            source.execute("DELETE FROM muster.key_moves WHERE id = $1", &[&item.id]).await?;
-        }
-        Ok(row_count)
-    };
-    options.run_with_retries(run_purge).await
-}
-
-/// Lets `target` accept the writes of `key` again after an earlier move. Fails during a move.
+/// Lets `target` accept the writes of `key` again after an earlier move. Fails during a move, or if a move has left
+/// `target` rows that cannot have been updated since, while `has_other_owner`.
 pub(super) async fn release_moved_key(
     clients: &[Client],
     target: &Client,
     key: &str,
+    has_other_owner: bool,
 ) -> Result<(), ServerError> {
     if find_unfinished_move(clients, key).await?.is_some() {
         return Err(create_error(format!(
             "the key {key:?} is moving; finish the move or cancel it"
+        )));
+    }
+    let sql = "SELECT 'purge' FROM muster.key_moves WHERE shard_key = $1 UNION ALL SELECT 'cancel' FROM muster.key_copies WHERE shard_key = $1";
+    if has_other_owner && let Some(row) = target.query(sql, &[&key]).await?.first() {
+        return Err(create_error(format!(
+            "a move has left that shard outdated rows of the key {key:?}, and another shard has the key; run muster shards {} first",
+            row.get::<_, &str>(0)
         )));
     }
     if let Some(row) =
@@ -517,5 +582,5 @@ pub(super) async fn release_moved_key(
         target.execute("DELETE FROM muster.key_moves WHERE shard_key = $1", &[&key]).await?;
     }
     target.execute("DELETE FROM muster.key_copies WHERE shard_key = $1", &[&key]).await?;
-    capture::drop_constraints(target, key, &|_, _| {}).await
+    guards::drop_guards(target, key, &|_, _| {}).await
 }

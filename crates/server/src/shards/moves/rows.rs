@@ -9,16 +9,15 @@ use std::time::{Duration, Instant};
 use futures_util::SinkExt;
 use muster_plan::quote_literal;
 use muster_postgres::Client;
+use tokio_postgres::Row;
 use tokio_postgres::types::Type;
 
-use super::Progress;
+use super::{Progress, validity};
 use crate::ServerError;
 use crate::shards::layout::{Layout, Table};
 
 /// A range has this many rows of all keys.
 const RANGE_ROW_COUNT: usize = 5000;
-/// Neither the application's triggers nor the checks of foreign keys run.
-const BEGIN_WRITING_SQL: &str = "BEGIN; SET LOCAL session_replication_role = replica";
 const STREAM_LAG_SQL: &str = "
     SELECT FROM pg_stat_replication JOIN pg_replication_slots ON active_pid = pid
     WHERE database = current_database() AND pg_current_wal_flush_lsn() - sent_lsn > 4 << 20 LIMIT 1";
@@ -32,6 +31,50 @@ type RowKey = Vec<String>;
 pub(super) struct CopyPosition {
     pub table_index: usize,
     pub last_key: Option<RowKey>,
+}
+
+/// Neither the application's triggers nor the checks of foreign keys run, and the move's triggers refuse nothing.
+async fn begin_writing(client: &Client, layout: &Layout) -> Result<(), tokio_postgres::Error> {
+    let sql = format!(
+        "BEGIN; SET LOCAL session_replication_role = replica; SET LOCAL muster.deleted_key = {}",
+        layout.key_literal
+    );
+    client.batch_execute(&sql).await
+}
+
+/// A hash of the `columns` of the row `own`.
+pub(super) fn format_digest(columns: &[String]) -> String {
+    let values = Vec::from_iter(columns.iter().map(|name| format!("own.{name}"))).join(", ");
+    format!("hashtextextended(ROW({values})::text COLLATE \"C\", 0)")
+}
+
+/// The `row_id` of the row `own` in `muster.row_proofs`.
+pub(super) fn format_row_id(table: &Table) -> String {
+    format_key_id(table, &table.format_primary_key())
+}
+
+fn format_key_id(table: &Table, key: &str) -> String {
+    format!(
+        "hashtextextended(({}::text, {key})::text COLLATE \"C\", 0)",
+        quote_literal(&table.name)
+    )
+}
+
+/// The values of each primary key in the JSON array `keys`, and the relation from which to select them.
+fn format_key_list(table: &Table, keys: &str) -> (String, String) {
+    let values = table.format_key_casts(|index| format!("changed.key ->> {index}"));
+    (values, format!("json_array_elements({}) AS changed (key)", quote_literal(keys)))
+}
+
+/// The condition that the row `own` has a primary key of the JSON array `keys`.
+pub(super) fn format_key_condition(table: &Table, keys: &str) -> String {
+    let (values, relation) = format_key_list(table, keys);
+    format!("({}) IN (SELECT {values} FROM {relation})", table.format_primary_key())
+}
+
+pub(super) async fn delete_proofs(target: &Client, move_id: i64) -> Result<(), ServerError> {
+    target.execute("DELETE FROM muster.row_proofs WHERE move_id = $1", &[&move_id]).await?;
+    Ok(())
 }
 
 /// The rows `own` of `table` after the primary key `start` and up to `end`. `None` is no bound.
@@ -81,10 +124,13 @@ fn list_written_columns(table: &Table) -> String {
     Vec::from_iter(columns.map(|column| column.name.as_str())).join(", ")
 }
 
-/// Deletes the rows of the key, children first. Returns their number.
+/// Deletes the rows of the key, children first. Returns their number. Before it commits a range, `check_rows` gets
+/// the expressions of `format_evidence` for each of its rows.
 pub(super) async fn delete_rows(
     client: &Client,
     layout: &Layout,
+    format_evidence: impl Fn(&Table) -> String,
+    check_rows: impl AsyncFn(&Table, &[Row]) -> Result<(), ServerError>,
     progress: Progress<'_>,
 ) -> Result<u64, ServerError> {
     let mut row_count = 0;
@@ -92,17 +138,16 @@ pub(super) async fn delete_rows(
         let mut start = None;
         loop {
             let end = find_range_end(client, table, start.as_ref()).await?;
-            let sql = format!(
-                "{BEGIN_WRITING_SQL}; SET LOCAL muster.deleted_key = {}",
-                layout.key_literal
-            );
-            client.batch_execute(&sql).await?;
+            begin_writing(client, layout).await?;
             let sql = create_deletion_sql(
                 layout,
                 table,
                 &format_range(table, start.as_ref(), end.as_ref()),
             );
-            row_count += client.execute(&sql, &[]).await?;
+            let rows =
+                client.query(&format!("{sql} RETURNING {}", format_evidence(table)), &[]).await?;
+            check_rows(table, &rows).await?;
+            row_count += rows.len() as u64;
             client.batch_execute("COMMIT").await?;
             progress("deleting", &format!("{}: {row_count} rows in all", table.name));
             wait_for_streams(client).await?;
@@ -221,11 +266,18 @@ impl Copier<'_> {
     /// Compares the moved and the shared tables. Returns the number of the key's rows.
     pub async fn compare_tables(&self) -> Result<u64, ServerError> {
         let mut row_count = 0;
+        delete_proofs(self.target, self.move_id).await?;
         for table in self.layout.tables.iter().filter(|table| table.is_moved() || table.is_shared) {
+            let other = self.target_layout.find_table(&table.name);
+            let has_same_order =
+                other.is_some_and(|other| other.key_collations == table.key_collations);
             let mut start = None;
             loop {
                 self.begin_round().await?;
-                let end = find_range_end(self.source, table, start.as_ref()).await?;
+                let end = match has_same_order {
+                    true => find_range_end(self.source, table, start.as_ref()).await?,
+                    false => None,
+                };
                 let count = self
                     .compare_rows(table, &format_range(table, start.as_ref(), end.as_ref()))
                     .await?;
@@ -261,7 +313,7 @@ impl Copier<'_> {
         let parameters = [(&self.move_id as _, Type::INT8)];
         let (rows, ()) = tokio::try_join!(
             self.source.query_typed(sql, &parameters),
-            self.target.batch_execute(BEGIN_WRITING_SQL)
+            begin_writing(self.target, self.layout)
         )?;
         let CopyPosition { table_index, last_key } = &self.position;
         let changes = Vec::from_iter(rows.iter().filter_map(|row| {
@@ -272,45 +324,67 @@ impl Copier<'_> {
                 std::cmp::Ordering::Equal => Some(last_key.as_ref()?),
                 std::cmp::Ordering::Greater => return None,
             };
-            let condition = format!(
-                "({}) IN (SELECT {} FROM json_array_elements({}) AS changed (key)) AND {}",
-                table.format_primary_key(),
-                table.format_key_casts(|index| format!("changed.key ->> {index}")),
-                quote_literal(row.get(1)),
-                format_range(table, None, end),
-            );
-            Some((table, condition))
+            Some((table, row.get::<_, &str>(1), format_range(table, None, end)))
         }));
         // All deletions come first, because a unique value can pass from one row to another.
-        let deletions =
-            changes.iter().rev().map(|(table, item)| create_deletion_sql(self.layout, table, item));
-        self.target.batch_execute(&Vec::from_iter(deletions).join(";")).await?;
+        let mut deletions = Vec::new();
+        for &(table, keys, _) in changes.iter().rev() {
+            let (values, relation) = format_key_list(table, keys);
+            let sql = format!(
+                "WITH proofs AS (DELETE FROM muster.row_proofs WHERE move_id = {} AND row_id = ANY (ARRAY(SELECT {} FROM {relation}))),
+                 own AS ({} RETURNING own.*) SELECT {} FROM own",
+                self.move_id,
+                format_key_id(table, &values),
+                create_deletion_sql(self.layout, table, &format_key_condition(table, keys)),
+                validity::format_referenced_values(self.target_layout, table),
+            );
+            let row = self.target.query_typed(&format!("{sql} GROUP BY ()"), &[]).await?.remove(0);
+            deletions.push((table, row.get::<_, Vec<Option<String>>>(0)));
+        }
+        let changes = Vec::from_iter(changes.iter().map(|(table, keys, range)| {
+            (table, format!("{} AND {range}", format_key_condition(table, keys)))
+        }));
         for (table, condition) in &changes {
             self.copy_rows(table, condition).await?;
         }
         if *table_index >= self.layout.iter_moved_tables().count() {
-            let comparisons =
-                changes.iter().map(|(table, condition)| self.compare_rows(table, condition));
-            futures_util::future::try_join_all(comparisons).await?;
+            for (table, condition) in &changes {
+                self.compare_rows(table, condition).await?;
+            }
+            let checks = deletions.iter().map(|(table, values)| {
+                validity::check_referrers(self.target, self.target_layout, table, values)
+            });
+            futures_util::future::try_join_all(checks).await?;
         }
         Ok(())
     }
 
-    async fn copy_rows(&self, table: &Table, condition: &str) -> Result<u64, ServerError> {
-        let (columns, membership) =
-            (list_written_columns(table), self.layout.format_membership(table, "own"));
-        let reading_sql = format!(
-            "COPY (SELECT {columns} FROM {} AS own WHERE {condition} AND {membership}) TO STDOUT",
-            table.format_relation()
-        );
-        let writing_sql = format!("COPY {} ({columns}) FROM STDIN", table.name);
+    /// Passes the rows of `query` on the source to `destination` on the target.
+    async fn transfer_rows(
+        &self,
+        query: &str,
+        destination: &str,
+    ) -> Result<u64, tokio_postgres::Error> {
+        let (reading_sql, writing_sql) =
+            (format!("COPY ({query}) TO STDOUT"), format!("COPY {destination} FROM STDIN"));
         let (rows, sink) = tokio::try_join!(
             self.source.copy_out(&reading_sql),
             self.target.copy_in(&writing_sql)
         )?;
         let mut sink = pin!(sink);
         sink.send_all(&mut pin!(rows)).await?;
-        sink.finish().await.map_err(|error| match error.as_db_error() {
+        sink.finish().await
+    }
+
+    async fn copy_rows(&self, table: &Table, condition: &str) -> Result<u64, ServerError> {
+        let (columns, membership) =
+            (list_written_columns(table), self.layout.format_membership(table, "own"));
+        let query = format!(
+            "SELECT {columns} FROM {} AS own WHERE {condition} AND {membership}",
+            table.format_relation()
+        );
+        let result = self.transfer_rows(&query, &format!("{} ({columns})", table.name)).await;
+        result.map_err(|error| match error.as_db_error() {
             Some(cause) if cause.code().code().starts_with("23") => {
                 ServerError::Operation(format!(
                     "the target refuses a row of {}: {}. {}",
@@ -323,19 +397,20 @@ impl Copier<'_> {
         })
     }
 
-    /// Fails unless the shards agree on the rows of `table` that meet `condition`. Returns their number.
+    /// Fails unless the shards agree on the rows of `table` that meet `condition`, and gives the target their proofs.
+    /// Returns their number.
     async fn compare_rows(&self, table: &Table, condition: &str) -> Result<u64, ServerError> {
         let membership = match table.is_shared {
             true => "true".to_owned(),
             false => self.layout.format_membership(table, "own"),
         };
+        let digest = format_digest(&table.list_column_names());
         let read_summary = async |client: &Client, problem: String| {
             let sql = format!(
                 "SELECT count(digest), concat(sum(digest)), min(problem) FROM (
-                    SELECT CASE WHEN state.is_member THEN hashtextextended(ROW({})::text COLLATE \"C\", 0) END AS digest,
+                    SELECT CASE WHEN state.is_member THEN {digest} END AS digest,
                            'the row ' || {}::text || {problem} AS problem
                     FROM {} AS own, LATERAL (SELECT {membership} OFFSET 0) AS state (is_member) WHERE {condition} OFFSET 0) AS summaries",
-                Vec::from_iter(table.columns.iter().map(|column| format!("own.{}", column.name))).join(", "),
                 table.format_key_texts("own"),
                 table.format_relation(),
             );
@@ -344,13 +419,24 @@ impl Copier<'_> {
         };
         let source_problem =
             "CASE WHEN state.is_member IS NULL THEN ' reaches no shard key' END".to_owned();
+        let target_problem =
+            validity::format_row_problem(self.source, table, self.target_layout).await?;
         let (expected, actual) = tokio::try_join!(
             read_summary(self.source, source_problem),
-            read_summary(self.target, self.format_target_problem(table))
+            read_summary(self.target, target_problem)
         )?;
         let problem = match expected.2.or(actual.2) {
             Some(problem) => format!("{problem}; correct that and repeat the move, or cancel it"),
             None if (expected.0, &expected.1) == (actual.0, &actual.1) => {
+                if table.is_moved() && actual.0 > 0 {
+                    let query = format!(
+                        "SELECT {}, {}, own.xmin, {digest} FROM {} AS own WHERE {condition} AND {membership}",
+                        self.move_id,
+                        format_row_id(table),
+                        table.format_relation()
+                    );
+                    self.transfer_rows(&query, "muster.row_proofs").await?;
+                }
                 return Ok(actual.0 as u64);
             }
             None => format!(
@@ -365,49 +451,5 @@ impl Copier<'_> {
             ),
         };
         Err(ServerError::Operation(format!("{}: {problem}", table.name)))
-    }
-
-    /// An expression for what is wrong with the target's row `own`, or NULL.
-    fn format_target_problem(&self, table: &Table) -> String {
-        let layout = self.target_layout;
-        let Some(table) = layout.find_table(&table.name).filter(|table| table.is_moved()) else {
-            return "NULL".to_owned();
-        };
-        let references = table.foreign_keys.iter().map(|reference| {
-            let parent = layout.find_table(&reference.table_name);
-            let membership = parent
-                .filter(|parent| parent.is_moved())
-                .map(|parent| layout.format_membership(parent, "referenced"));
-            let condition = format!(
-                "{} AND (SELECT {} FROM {} AS referenced WHERE {}) IS NOT TRUE",
-                reference.format_presence("own"),
-                membership.as_deref().unwrap_or("true"),
-                parent.map_or(reference.table_name.clone(), Table::format_relation),
-                reference.format_join("own", "referenced"),
-            );
-            (
-                condition,
-                format!(
-                    " refers by {} to a row that has another key or that the target lacks",
-                    reference.name
-                ),
-            )
-        });
-        let sequences = table.sequences.iter().map(|sequence| {
-            let (name, end) = (&sequence.name, sequence.end);
-            let range = match sequence.is_ascending {
-                true => format!("(SELECT last_value::numeric + is_called::integer FROM {name}) AND {end}"),
-                false => format!("{end} AND (SELECT last_value::numeric - is_called::integer FROM {name})"),
-            };
-            let problem = format!(
-                " has a value of {} that the target's sequence {name} has yet to issue; give each shard's sequence its own range, with MAXVALUE",
-                sequence.column
-            );
-            (format!("own.{} BETWEEN {range}", sequence.column), problem)
-        });
-        let cases = references
-            .chain(sequences)
-            .map(|(condition, text)| format!(" WHEN {condition} THEN {}", quote_literal(&text)));
-        format!("CASE WHEN state.is_member IS NOT TRUE THEN NULL{} END", String::from_iter(cases))
     }
 }
