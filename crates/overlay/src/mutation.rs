@@ -367,6 +367,18 @@ impl LoggedMutation {
         })
     }
 
+    /// The mutation with `row` as its only target, if one of its conditions finds that row. Like a write by
+    /// key, it takes a row that the device shows to pass the comparisons with claims.
+    pub fn resolve_on_row(&self, row: &RowId, mut image: Image) -> Option<Self> {
+        for statement in self.plan.iter_filtered_statements() {
+            if statement.tables[0].id == row.table {
+                statement.assume_claims(&self.parameters, &mut image);
+            }
+        }
+        self.is_filter_match(row, &image)
+            .then(|| self.with_images(HashMap::from_iter([(row.clone(), image)])))
+    }
+
     /// The rows that the mutation stores or writes. A row may repeat.
     pub fn iter_rows(&self) -> impl Iterator<Item = &RowId> {
         self.images.keys().chain(self.iter_written_rows())

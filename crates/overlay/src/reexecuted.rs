@@ -3,14 +3,19 @@
 //! The device cannot compute such a result. A write to one of the query's tables makes it await confirmation,
 //! and changes only the columns that are those of a row whose primary key the result has.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use muster_plan::{QueryPlan, Reexecution, RowOrigin, Value};
 
 use crate::conversion::convert_state;
 use crate::log::{Log, LogRange};
-use crate::row_state::Phase;
-use crate::tables::{BoundTable, Image, Presence, RowId, TableId, Tables, encode_lookup_key};
+use crate::mutation::LoggedMutation;
+use crate::row_state::{Phase, RowState};
+use crate::tables::{
+    BoundTable, Image, Key, Presence, RowId, TableId, Tables, encode_key, encode_lookup_key,
+};
 use crate::{MutationId, QueryResult, Row};
 
 pub(crate) struct ReexecutedResult {
@@ -84,9 +89,11 @@ impl ReexecutedResult {
             .iter()
             .flat_map(|reexecution| &reexecution.origins)
             .zip(&self.origin_tables);
-        let origins =
-            Vec::from_iter(origins.filter(|(_, table)| log.is_table_written(table.id, watermark)));
         let range = log.get_range(watermark);
+        let origins = origins.filter(|(_, table)| is_written(&table.id));
+        let origins = Vec::from_iter(
+            origins.map(|(origin, table)| WrittenOrigin::new(origin, table, log, &range)),
+        );
         let rows = match origins.is_empty() {
             true => confirmed.rows.clone(),
             false => confirmed
@@ -101,51 +108,106 @@ impl ReexecutedResult {
     }
 }
 
+/// An origin whose table has pending writes.
+struct WrittenOrigin<'a> {
+    origin: &'a RowOrigin,
+    table: &'a BoundTable,
+    /// The mutations that find rows of the table by a condition, each with its keys if it lists them. When they
+    /// were made, the rows of a re-executed result were not among those that they searched.
+    searches: Vec<(&'a LoggedMutation, Option<HashSet<Key>>)>,
+}
+
+impl<'a> WrittenOrigin<'a> {
+    fn new(
+        origin: &'a RowOrigin,
+        table: &'a BoundTable,
+        log: &'a Log,
+        range: &'a LogRange,
+    ) -> Self {
+        let create_search = |mutation: &'a LoggedMutation| {
+            mutation.iter_lookups(table.id).next().map(drop)?;
+            let keys = mutation.iter_lookups(table.id).map(|lookup| {
+                let (_, values) = lookup.filter(|(column, _)| table.key == [*column])?;
+                Some(Vec::from_iter(values.iter().map(|value| encode_key([value]))))
+            });
+            let keys: Option<Vec<_>> = keys.collect();
+            Some((mutation, keys.map(|keys| keys.into_iter().flatten().collect())))
+        };
+        let mut mutations = log.list_unpredicted_mutations(range);
+        mutations.retain(|mutation| mutation.id <= log.get_last_id());
+        Self { origin, table, searches: mutations.into_iter().filter_map(create_search).collect() }
+    }
+
+    /// The state of the row that the result row `confirmed` has, unless no mutation of `range` writes it.
+    fn replay_row(&self, confirmed: &[Value], log: &Log, range: &LogRange) -> Option<RowState> {
+        let Self { origin, table, .. } = self;
+        let key = origin.table.key.iter().map(|&key| &confirmed[origin.result_columns[key]]);
+        let id = RowId { table: table.id, key: encode_lookup_key(key)? };
+        let searches = (self.searches.iter())
+            .filter(|(_, keys)| keys.as_ref().is_none_or(|keys| keys.contains(&id.key)));
+        let mut mutations =
+            BTreeMap::from_iter(searches.map(|&(mutation, _)| (mutation.id, mutation)));
+        if mutations.is_empty() && !log.is_written(&id, range) {
+            return None;
+        }
+        let mut image = Image::new(Presence::Present);
+        self.iter_columns()
+            .for_each(|(column, index)| image.set_value(column, confirmed[index].clone()));
+        if mutations.is_empty() {
+            return Some(log.replay_row(&id, Some(image), range));
+        }
+        let write_ids = log.get_write_ids(&id, range.watermark).iter();
+        for &write_id in write_ids.filter(|id| !range.rebase.rolled_back_ids.contains(id)) {
+            let mutation = range.rebase.mutations.get(&write_id).or(log.get_mutation(write_id))?;
+            mutations.insert(write_id, mutation);
+        }
+        let mut state = RowState::new(image);
+        for mutation in mutations.into_values() {
+            if mutation.changes_row(&id) {
+                state.apply_mutation(&id, mutation);
+            } else if let Some(resolved) = mutation.resolve_on_row(&id, state.clone().into_image(0))
+            {
+                state.apply_mutation(&id, &resolved);
+            }
+        }
+        state.is_written.then_some(state)
+    }
+
+    /// The number of each column of the table, and its index in the result.
+    fn iter_columns(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.table.columns.iter().copied().zip(self.origin.result_columns.iter().copied())
+    }
+}
+
 /// Returns `None` if a write has deleted a row without which the result lacks `row`.
 fn patch_row(
     plan: &QueryPlan,
     row: &Arc<Row>,
-    origins: &[(&RowOrigin, &BoundTable)],
+    origins: &[WrittenOrigin],
     log: &Log,
     range: &LogRange,
 ) -> Option<Arc<Row>> {
     let confirmed = row.read_fields();
-    let (mut fields, mut exact_columns) = (None, Vec::new());
-    for &(origin, table) in origins {
-        let key = encode_lookup_key(
-            origin.table.key.iter().map(|&key| &confirmed[origin.result_columns[key]]),
-        );
-        let Some(id) =
-            key.map(|key| RowId { table: table.id, key }).filter(|id| log.is_written(id, range))
-        else {
-            continue;
-        };
-        let columns = || table.columns.iter().copied().zip(origin.result_columns.iter().copied());
-        let mut image = Image::new(Presence::Present);
-        columns().for_each(|(column, index)| image.set_value(column, confirmed[index].clone()));
-        let mut state = log.replay_row(&id, Some(image), range);
-        if state.is_deleted() && origin.is_required {
+    let (mut fields, mut exact_columns) = (None::<Vec<Value>>, Vec::new());
+    for written in origins {
+        let Some(mut state) = written.replay_row(&confirmed, log, range) else { continue };
+        if state.is_deleted() && written.origin.is_required {
             return None;
         }
-        convert_state(&mut state, &origin.table, table);
+        convert_state(&mut state, &written.origin.table, written.table);
+        // A write can have changed what any other column is computed from, and which rows join its own.
+        let is_only_row = fields.is_none();
+        exact_columns.clear();
         let fields = fields.get_or_insert_with(|| confirmed.to_vec());
-        for (column, index) in columns() {
+        for (column, index) in written.iter_columns() {
             let datum = state.get_datum(column, Phase::After);
             fields[index] = if state.is_deleted() { Value::Null } else { datum.value.clone() };
-            exact_columns
-                .extend((!datum.is_predicted && !state.has_default(column)).then_some(index));
+            let is_exact = is_only_row && !datum.is_predicted && !state.has_default(column);
+            exact_columns.extend(is_exact.then_some(index));
         }
     }
     let Some(fields) = fields else { return Some(row.clone()) };
-    // The write can have changed what any other column is computed from.
-    let column_count = plan.get_output_columns().len();
-    let origins = plan.reexecution.iter().flat_map(|reexecution| &reexecution.origins);
-    exact_columns.extend(
-        origins
-            .flat_map(|origin| &origin.result_columns)
-            .filter(|&&index| fields[index] == confirmed[index]),
-    );
-    let predicted = (0..column_count)
+    let predicted = (0..plan.get_output_columns().len())
         .filter(|index| !exact_columns.contains(index) && fields[*index] != Value::Unknown)
         .collect();
     Some(Row::from_fields(plan, fields, &[], true).with_predicted_fields(predicted).into())

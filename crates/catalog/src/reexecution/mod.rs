@@ -398,6 +398,11 @@ fn list_origins(
         };
         let table = translator.relations[source].table;
         let schema = &table.columns[column.column];
+        // A write changes it without assigning it.
+        if schema.default == ColumnDefault::Generated && !table.primary_key.contains(&column.column)
+        {
+            continue;
+        }
         let has_result_type = |candidate: &Type| {
             !matches!(candidate, Type::Char(_))
                 && candidate.strip_modifier() == result_type.strip_modifier()

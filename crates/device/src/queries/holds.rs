@@ -32,6 +32,7 @@ impl Queries {
         let named_ids = query_ids.clone();
         query_ids
             .retain(|&id| !self.by_id[&id].is_rebinding() || !self.has_hashed_write(id, watermark));
+        query_ids.retain(|&id| !self.would_lose_write(id, watermark));
         self.remove_incomplete_parts(query_ids);
         while let held_ids @ [_, ..] =
             &self.list_held_queries(query_ids, (position, watermark), rejected_ids)[..]
@@ -56,6 +57,25 @@ impl Queries {
             plan.key_fields.iter().any(|&field| plan.is_hash_field(field))
                 && plan.list_hashed_tables().iter().any(is_written)
         })
+    }
+
+    /// Whether query `id` changes to a re-executed version, and its shown one has a table that a mutation after
+    /// `watermark` writes. Such a write neither adds rows to a re-executed result nor filters them.
+    pub(super) fn would_lose_write(&self, id: QueryId, watermark: MutationId) -> bool {
+        let query = &self.by_id[&id];
+        let is_written = |input_id: QueryId| {
+            let plan = self.by_id[&input_id].confirmed.as_ref().map(|item| &item.binding.plan);
+            let mut tables = (plan.into_iter().filter(|plan| plan.reexecution.is_none()))
+                .flat_map(|plan| plan.iter_read_tables());
+            tables.any(|table| self.last_write_ids.get(table) > Some(&watermark))
+        };
+        query.target.as_ref().is_some_and(|target| target.plan.reexecution.is_some())
+            && self
+                .get_shown_version(query)
+                .list_input_ids()
+                .into_iter()
+                .chain([id])
+                .any(is_written)
     }
 
     fn list_held_queries(

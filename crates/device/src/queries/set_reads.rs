@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_plan::{Type, Value, encode_row};
+use muster_plan::{Type, Value, encode_equality_key, encode_row};
 
 use super::Queries;
 use crate::query::{Query, create_query_key};
@@ -94,12 +94,23 @@ impl Queries {
             return Err(Error::NoCatalog);
         };
         let plan = &binding.plan;
-        if key.len() != plan.key_fields.len() {
-            let reason =
-                format!("the key has {} values, expected {}", key.len(), plan.key_fields.len());
+        let origin_fields = match plan.reexecution.as_ref().map(|item| &item.origins[..]) {
+            None => None,
+            Some([origin]) => {
+                Some(Vec::from_iter(origin.table.key.iter().map(|&key| origin.result_columns[key])))
+            }
+            Some(_) => {
+                let reason =
+                    "this re-executed query does not select the primary key of exactly one table";
+                return Err(Error::from_arguments(&plan.name, reason));
+            }
+        };
+        let key_fields = origin_fields.as_ref().unwrap_or(&plan.key_fields);
+        if key.len() != key_fields.len() {
+            let reason = format!("the key has {} values, expected {}", key.len(), key_fields.len());
             return Err(Error::from_arguments(&plan.name, reason));
         }
-        let values = plan.key_fields.iter().zip(key).map(|(&field, json)| {
+        let values = key_fields.iter().zip(key).map(|(&field, json)| {
             let value_type = &plan.fields[field].value_type;
             Value::from_json(value_type, json).map(|value| match (value_type, &value) {
                 (&Type::Char(length @ 1..), Value::Text(text)) => {
@@ -109,14 +120,26 @@ impl Queries {
                 _ => value,
             })
         });
-        let key = encode_row(
-            &values
-                .collect::<Result<Vec<_>, _>>()
-                .map_err(|error| Error::from_arguments(&plan.name, error))?,
-        );
-        let select = |rows: &[Arc<Row>]| {
-            rows.iter().filter(|row| has_equal_key(row, &key)).cloned().collect()
+        let values = values
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| Error::from_arguments(&plan.name, error))?;
+        let key = encode_row(&values);
+        let encode_value = |value: &Value| {
+            let mut bytes = Vec::new();
+            encode_equality_key(value, &mut bytes);
+            bytes
         };
+        let is_match = |row: &&Arc<Row>| match &origin_fields {
+            Some(indexes) => {
+                let fields = row.read_values();
+                indexes
+                    .iter()
+                    .map(|&index| encode_value(&fields[index]))
+                    .eq(values.iter().map(encode_value))
+            }
+            None => has_equal_key(row, &key),
+        };
+        let select = |rows: &[Arc<Row>]| rows.iter().filter(is_match).cloned().collect();
         self.read_rows(log, id, |set, store| set.read_row(store, &key).map(Vec::from_iter), select)
     }
 

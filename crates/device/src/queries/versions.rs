@@ -202,7 +202,9 @@ impl Queries {
         let versions = [query, self.get_shown_version(query)];
         let source_ids = versions.into_iter().flat_map(Query::list_input_ids).chain([id]);
         let decided_id = log.get_verdicts().decided_id;
-        if source_ids.into_iter().any(|source_id| self.has_hashed_write(source_id, decided_id)) {
+        if source_ids.into_iter().any(|source_id| self.has_hashed_write(source_id, decided_id))
+            || self.would_lose_write(id, decided_id)
+        {
             return true;
         }
         if log.get_blocked_write().is_some() && self.can_inherit_written_rows(id) {

@@ -166,6 +166,21 @@ impl BoundStatement {
             .unwrap_or(Truth::True)
     }
 
+    /// Gives each unknown column of `image` the claim with which the filter compares it.
+    pub fn assume_claims(&self, parameters: &[Value], image: &mut Image) {
+        for (column, value) in
+            self.plan.filter.iter().flatten().filter_map(Expr::find_parameter_equality)
+        {
+            let column = self.tables[0].columns[column.column];
+            if let &Expr::Parameter(index) = value
+                && self.claims.contains(&index)
+                && is_unknown(&image.get_datum(column).value)
+            {
+                image.set_value(column, parameters[index].clone());
+            }
+        }
+    }
+
     /// A column number and the values of which the filter requires one. An argument usually selects
     /// fewer rows than a literal does, and a claim selects all that the device has.
     pub fn find_lookup(&self, parameters: &[Value]) -> Option<(usize, Vec<Value>)> {
