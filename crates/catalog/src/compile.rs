@@ -187,6 +187,9 @@ impl<'a> Compiler<'a> {
             if codes.iter().any(|code| code.is_some()) {
                 ids.push(hash_bytes(json!((plan.id, ELSE_REJECT, codes)).to_string().as_bytes()));
             }
+            for sql in plan.statements.iter().flat_map(|statement| &statement.executed_sql) {
+                ids.push(hash_bytes(json!((plan.id, sql)).to_string().as_bytes()));
+            }
             let defaults = Vec::from_iter(
                 plan.statements.iter().flat_map(|statement| &statement.default_assignments),
             );
@@ -505,6 +508,7 @@ impl<'a> Compiler<'a> {
             statement.indirect_relations = None;
             statement.device_form = None;
             statement.rejection_code = None;
+            (statement.returning_clause, statement.executed_sql) = (None, None);
         }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");

@@ -187,6 +187,8 @@ impl<'a> Rewriter<'a> {
                     let guards = std::mem::take(&mut join_guards);
                     return format!("{} {}", first.text, self.rewrite_condition(rest, &guards));
                 }
+                // The ON of an inner join need not hold for the rows of the outer join around it.
+                ON if index > 0 && clauses[index - 1][0].keyword != JOIN => join_guards.clear(),
                 ON if !is_conflict => {
                     join_guards.extend(create_join_guard(&clauses[..=index], self.can_repeat_calls))
                 }
@@ -352,27 +354,46 @@ fn relax(condition: &[Item], can_repeat_calls: bool) -> Option<String> {
     if !is_subquery(group) {
         return relax(&group.inner).filter(|_| operator.is_empty()).map(|item| format!("({item})"));
     }
-    // These operators stay true if the subquery has more rows.
-    let quantifier = match operator.last()? {
-        last if [ANY, EXISTS, IN, SOME].contains(&last.keyword) => "",
-        last if last.token == Token::Eq => "any ",
-        _ => return None,
-    };
+    let quantifier = find_monotonic_quantifier(operator)?;
     let clauses = split_clauses(&group.inner);
     let index = clauses.iter().position(|clause| clause[0].keyword == WHERE)?;
     let (head, tail) = (&clauses[..index], &clauses[index + 1..]);
-    let is_plain = |item: &&[Item]| !check_can_fail(item) && !has_call(item);
-    if !head.iter().chain([&operator]).all(is_plain)
-        || has_keyword(head[0], &[COUNT, DISTINCT])
-        || operator.iter().any(|item| [NOT, IS].contains(&item.keyword))
-        || operator[1..].iter().any(|candidate| candidate.keyword == EXISTS)
-        || tail.iter().any(|item| ![ORDER, LIMIT, FETCH, FOR].contains(&item[0].keyword))
+    // Only a plain SELECT is certain to keep its rows under a weaker WHERE.
+    let has_only = |clauses: &[&[Item]], keywords: &[Keyword]| {
+        clauses.iter().all(|clause| keywords.contains(&clause[0].keyword))
+    };
+    let may_aggregate = |clause: &&[Item]| has_call(clause) || has_keyword(clause, &[COUNT]);
+    if !has_only(head, &[SELECT, JOIN, ON])
+        || !has_only(tail, &[ORDER, LIMIT, FETCH, FOR])
+        || head[..1].iter().chain(tail).any(may_aggregate)
+        || head.iter().chain([&operator]).any(|clause| check_can_fail(clause) || has_call(clause))
+        || has_keyword(head[0], &[DISTINCT])
     {
         return None;
     }
     let head = Vec::from_iter(head.iter().map(|item| join_text(item))).join(" ");
     let filter = relax(&clauses[index][1..])?;
     Some(format!("{} {quantifier}({head} where {filter})", join_text(operator)))
+}
+
+/// If `operator`, which precedes a subquery, stays true when that has more rows: what must be put between them.
+fn find_monotonic_quantifier(operator: &[Item]) -> Option<&'static str> {
+    use Keyword::*;
+    let (operand, quantifier) = match operator {
+        [only] if only.keyword == EXISTS => return Some(""),
+        [operand @ .., _, last] if [ANY, SOME].contains(&last.keyword) => (operand, ""),
+        [operand @ .., last] if last.keyword == IN => (operand, ""),
+        [operand @ .., last] if last.token == Token::Eq => (operand, "any "),
+        _ => return None,
+    };
+    // Any other operator could apply to the result of the comparison, as in `flag = id IN (...)`.
+    let is_operand_part = |item: &Item| match &item.token {
+        Token::Word(_) => ![BETWEEN, IS, NOT].contains(&item.keyword),
+        Token::Placeholder(_) | Token::Number(..) | Token::SingleQuotedString(_) => true,
+        Token::LParen | Token::LBracket | Token::Period | Token::DoubleColon => true,
+        _ => ["->", "->>", "||"].contains(&item.text.as_str()),
+    };
+    operand.iter().all(is_operand_part).then_some(quantifier)
 }
 
 fn has_call(items: &[Item]) -> bool {
@@ -388,7 +409,9 @@ fn is_text_type(item: &Item) -> bool {
 }
 
 fn is_subquery(item: &Item) -> bool {
-    item.inner.first().is_some_and(|candidate| candidate.keyword == Keyword::SELECT)
+    use Keyword::{EXCEPT, INTERSECT, SELECT, UNION, WITH};
+    item.inner.first().is_some_and(|first| [SELECT, WITH].contains(&first.keyword))
+        || item.inner.iter().any(|part| [EXCEPT, INTERSECT, UNION].contains(&part.keyword))
 }
 
 fn has_claim(items: &[Item]) -> bool {

@@ -6,6 +6,7 @@ mod device_form;
 mod elements;
 mod parameter_types;
 mod planner;
+mod returned_rows;
 mod subject;
 mod target_rows;
 mod with_clauses;
@@ -112,9 +113,12 @@ pub(crate) fn compile_mutation<'a>(
             None => (bound.infer_row_count(definition, index)?, Vec::new()),
         };
         let mut plan = bound.plan(&text.sql, row_count);
-        if text.is_row_read && row_count.is_some() {
-            let message = "a WITH query whose row is read must affect exactly one";
-            return Err(Problem::new(text.get_line(0), message, "remove its \"-- rows:\""));
+        if text.is_row_required
+            && (text.returning_clause.is_some() && row_count.is_some() || !plan.needs_rows())
+        {
+            let message = "a WITH query whose row is read, or that the final SELECT requires, must affect exactly one";
+            let fix = "name its row by a unique key, and remove its \"-- rows:\"; or remove the FROM of the final SELECT";
+            return Err(Problem::new(text.get_line(0), message, fix));
         }
         plan.listed_keys = listed_keys;
         plan.element_source = elements.map(|(_, source)| source);
@@ -165,6 +169,10 @@ pub(crate) fn compile_mutation<'a>(
         calls: Vec::new(),
     };
     device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;
+    for ((text, _), statement) in definition.statements.iter().zip(&mut plan.statements) {
+        statement.returning_clause = text.returning_clause.clone();
+        statement.executed_sql = returned_rows::create_executed_sql(text);
+    }
     Ok(CompiledMutation { plan, definition: definition.clone(), writes })
 }
 
@@ -383,7 +391,10 @@ fn bind_insert(
     let mut values = Vec::new();
     for item in &source.items {
         match item {
-            SelectItem::Expression { node, .. } => values.push(bind_value(binder, node)?),
+            SelectItem::Expression { node, .. } => {
+                binder.has_unknown_rows |= may_return_set(binder.get_schema(), &mut node.clone());
+                values.push(bind_value(binder, node)?);
+            }
             SelectItem::Wildcard { qualifier, line } => {
                 let has_table = source.from.iter().any(|candidate| {
                     !candidate.name.is_empty()
@@ -433,6 +444,12 @@ fn bind_insert(
         add_assignment(binder, column, None, assignments)?;
     }
     Ok(block)
+}
+
+/// Whether `node`, in a select list, can give several rows for one of its source.
+fn may_return_set(schema: &Schema, node: &mut Node) -> bool {
+    matches!(&node.kind, NodeKind::Call(name, _) if schema.probes.get_function_kind(name).returns_set)
+        || node.get_parts_mut().0.into_iter().any(|operand| may_return_set(schema, operand))
 }
 
 /// PostgreSQL expands `*` when the write runs, which can be after a migration.

@@ -33,6 +33,19 @@ const BODY_SQL: &str = "
         FROM regexp_matches(tree, ':(?:op)?funcid (\\d+)', 'g') AS id
         JOIN pg_proc AS f ON f.oid = id[1]::oid WHERE provolatile <> 'i') AS calls (mutable_names)
     WHERE p.oid = 'pg_temp.muster_probe'::regproc";
+const FUNCTION_KIND_SQL: &str = "
+    SELECT bool_or(proretset) IS TRUE, bool_or(prokind = 'a') IS TRUE,
+           bool_or(provolatile = 'v' OR p.oid >= 16384 AND lanname NOT IN ('c', 'internal')) IS TRUE
+    FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang WHERE proname = $1";
+
+/// Each field is true if it holds for any function of one name.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FunctionKind {
+    pub returns_set: bool,
+    pub is_aggregate: bool,
+    /// It is volatile or the application's own code, so it may change something or refuse a write.
+    pub may_have_effects: bool,
+}
 
 /// The answer for one expression, whose arguments are `$1`, `$2` and so on.
 #[derive(Clone, Debug)]
@@ -55,8 +68,8 @@ pub struct Probes {
     expressions: Questions<Answer>,
     /// By the SQL of a statement: the type of each parameter, if Muster supports it.
     parameter_types: Questions<Vec<Option<Type>>>,
-    /// By name: whether a function returns a set or is an aggregate.
-    set_functions: Questions<bool>,
+    /// By a function's name without its schema.
+    function_kinds: Questions<FunctionKind>,
     /// By the SQL of an expression: whether it uses an operator, a function or a cast of the application.
     application_objects: Questions<bool>,
     /// By the role of a query, which can be empty, a zero byte and its SQL.
@@ -112,8 +125,13 @@ impl Probes {
     }
 
     pub(crate) fn is_set_function(&self, name: &str) -> bool {
+        let kind = self.get_function_kind(name);
+        kind.returns_set || kind.is_aggregate
+    }
+
+    pub(crate) fn get_function_kind(&self, name: &str) -> FunctionKind {
         let name = name.rsplit_once('.').map_or(name, |(_, item)| item);
-        self.set_functions.find_answer(name.into()).unwrap_or(false)
+        self.function_kinds.find_answer(name.into()).unwrap_or_default()
     }
 
     pub(crate) fn has_application_object(&self, sql: String) -> bool {
@@ -148,8 +166,12 @@ impl Probes {
             }
         };
         let classify = |name: String| async move {
-            let sql = "SELECT FROM pg_proc WHERE proname = $1 AND (proretset OR prokind = 'a')";
-            Ok(!client.query(sql, &[&name]).await?.is_empty())
+            let row = client.query_one(FUNCTION_KIND_SQL, &[&name]).await?;
+            Ok(FunctionKind {
+                returns_set: row.get(0),
+                is_aggregate: row.get(1),
+                may_have_effects: row.get(2),
+            })
         };
         let find_object = |sql: String| async move {
             let identities = resolve_statement(client, &format!("SELECT {sql}"), &[], None).await?;
@@ -166,7 +188,7 @@ impl Probes {
             | self.application_objects.answer_all(find_object).await?
             | self.expressions.answer_all(resolve).await?
             | self.parameter_types.answer_all(infer).await?
-            | self.set_functions.answer_all(classify).await?)
+            | self.function_kinds.answer_all(classify).await?)
     }
 }
 

@@ -50,8 +50,12 @@ pub(crate) struct StatementText {
     pub rewritten_names: BTreeSet<String>,
     /// Some of its subqueries in FROM were WITH queries.
     pub had_with_clause: bool,
-    /// It was a WITH query, and a later statement reads its row in place of its RETURNING clause.
-    pub is_row_read: bool,
+    /// It was a WITH query whose row a later statement reads, or that a final guard requires.
+    pub is_row_required: bool,
+    /// See [`muster_plan::Statement::returning_clause`].
+    pub returning_clause: Option<String>,
+    /// Each FROM clause in `sql` that stands for the row of such a query, with the one that runs in its place.
+    pub returned_row_clauses: Vec<(String, String)>,
     /// The byte offset of each token in `sql`.
     offsets: Vec<usize>,
 }

@@ -93,6 +93,13 @@ pub struct Statement {
     /// Of `-- else reject:`, in place of `no_row`. The id does not cover it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejection_code: Option<Name>,
+    /// If it was a WITH query whose row is read, the RETURNING clause that stores that row in a setting. The id does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returning_clause: Option<String>,
+    /// If it reads such a row, the SQL that runs. It takes the row from that setting, where `sql` has the row's table
+    /// for the analyses. The id does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub executed_sql: Option<String>,
     /// It is a SELECT without a call, which only tests its conditions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_guard_only: bool,

@@ -201,6 +201,8 @@ impl Statement {
             filter,
             conflict,
             device_form,
+            executed_sql,
+            returning_clause: _,
             action: _,
             default_assignments: _,
             generated_columns: _,
@@ -210,8 +212,10 @@ impl Statement {
             rejection_code: _,
             is_guard_only: _,
         } = self;
-        for (index, range) in list_placeholders(sql).into_iter().rev() {
-            sql.replace_range(range, &format!("${}", renumber(index) + 1));
+        for sql in executed_sql.iter_mut().chain([sql]) {
+            for (index, range) in list_placeholders(sql).into_iter().rev() {
+                sql.replace_range(range, &format!("${}", renumber(index) + 1));
+            }
         }
         let keys = rows.iter_mut().flat_map(|row| &mut row.key);
         let values = assignments.iter_mut().chain(predictions).map(|(_, expr)| expr);

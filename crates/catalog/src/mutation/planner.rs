@@ -147,6 +147,8 @@ impl BoundStatement<'_> {
             is_row_count_declared: false,
             element_source: None,
             rejection_code: None,
+            returning_clause: None,
+            executed_sql: None,
             is_guard_only: self.is_guard_only(),
             filter: None,
             conflict: None,

@@ -3,6 +3,7 @@
 use muster_plan::Type;
 use sqlparser::tokenizer::Token;
 
+use super::returned_rows::check_returning;
 use super::with_clauses::lower_with_clause;
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::Result;
@@ -19,7 +20,9 @@ pub(crate) fn parse_mutation(
 ) -> Result<ParsedDefinition> {
     let source = DefinitionSource { sql: replace_calls(&source.sql), ..source.clone() };
     let mut definition = ParsedDefinition::parse_replaced(&source, &|text, count| {
-        lower_with_clause(schema, count, text)
+        let texts = lower_with_clause(schema, count, text)?;
+        texts.iter().try_for_each(|text| check_returning(schema, text))?;
+        Ok(texts)
     })?;
     definition.is_mutation = true;
     if has_subject_default(schema, &definition) && find_parameter(&definition).is_none() {

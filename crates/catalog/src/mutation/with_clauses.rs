@@ -1,15 +1,16 @@
 //! Replaces a statement that has WITH by statements without it, so that every later check reads only forms that it knows.
 //!
-//! A WITH query that changes rows becomes a statement of its own, and each use of it a subquery that reads its row again.
-//! Any other becomes a subquery at each use.
+//! A WITH query that changes rows becomes a statement of its own, and each use of it a subquery of [its row](ReturnedRow).
+//! Any other becomes a subquery at each use. A form for which that is not known to be equal is refused.
 
 use std::ops::{ControlFlow, Range};
 
-use muster_plan::{Expr, quote_identifier};
+use muster_plan::{Action, Expr, quote_identifier};
 use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
+use super::returned_rows::ReturnedRow;
 use super::{bind_statement, is_indirect_relation};
 use crate::binder::{Binder, Mode};
 use crate::diagnostic::{Problem, Result};
@@ -41,6 +42,22 @@ struct CommonTable {
     use_count: usize,
     /// The index of the statement that it has become.
     statement: Option<usize>,
+    /// Present if that statement's row can be read.
+    returned_row: Option<ReturnedRow>,
+}
+
+/// Collects the names of the WITH queries of a statement, at any depth.
+#[derive(Default)]
+struct WithNames(Vec<ast::Ident>);
+
+impl ast::Visitor for WithNames {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let tables = query.with.iter().flat_map(|clause| &clause.cte_tables);
+        self.0.extend(tables.map(|table| table.alias.name.clone()));
+        ControlFlow::Continue(())
+    }
 }
 
 struct Lowering<'a> {
@@ -50,6 +67,8 @@ struct Lowering<'a> {
     /// The indexes of the words that name a table, with whether each has a schema.
     relations: Vec<(usize, bool)>,
     tables: Vec<CommonTable>,
+    /// The names of the WITH queries in subqueries, which hide those of the clause and tables.
+    inner_names: Vec<String>,
     /// The tables that the WITH queries so far can change, also through foreign keys.
     changed_names: Vec<String>,
     statements: Vec<StatementText>,
@@ -93,12 +112,44 @@ pub(super) fn lower_with_clause(
         );
         ControlFlow::Continue(())
     });
+    let mut names = WithNames::default();
+    let _ = ast::Visit::visit(&tree, &mut names);
+    names.0.retain(|name| clause.cte_tables.iter().all(|table| table.alias.name.span != name.span));
+    let inner_names =
+        Vec::from_iter(names.0.iter().map(|name| fold_identifier(&name.value, name.quote_style)));
     let (words, (tables, changed_names, statements)) = (text.list_words(), Default::default());
-    let mut lowering =
-        Lowering { schema, parameter_count, words, relations, tables, changed_names, statements };
+    // The parser does not report its name as a relation.
+    if let Some((token, _)) = words.iter().find(|word| get_keyword(&word.0.token) == Keyword::TABLE)
+    {
+        let message = "TABLE is not supported in a mutation's statement with WITH";
+        return Err(Problem::new(token.span.start.line as usize, message, "write a SELECT"));
+    }
+    let mut lowering = Lowering {
+        schema,
+        parameter_count,
+        words,
+        relations,
+        tables,
+        inner_names,
+        changed_names,
+        statements,
+    };
     let mut end = start;
     for table in &clause.cte_tables {
         end = find_index(table.closing_paren_token.0.span);
+        let is_plain_change = table.query.with.is_none()
+            && matches!(
+                *table.query.body,
+                ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_)
+            );
+        if !is_plain_change && !only_reads(&table.query.body) {
+            let message = "a WITH query that changes rows must begin with INSERT, UPDATE or DELETE";
+            return Err(Problem::new(
+                table.alias.name.span.start.line as usize,
+                message,
+                SPLIT_FIX,
+            ));
+        }
         lowering.add_table(find_index(table.alias.name.span), end)?;
     }
     lowering.add_main_statement(start, end + 1)?;
@@ -112,18 +163,30 @@ impl Lowering<'_> {
         let open = (keyword..end)
             .find(|&index| self.words[index].0.token == Token::LParen)
             .expect("it has parsed");
-        let (mut body, mut table_names) = self.replace_uses(open + 1..end)?;
-        let (anchor, mut chooses_rows) = (self.words[end].0.span, false);
-        let statement = is_change(&body).then_some(self.statements.len());
+        let statement = is_change(&self.words[open + 1..]).then_some(self.statements.len());
+        // Of a change, only the RETURNING clause runs at each use.
+        let returning = find_top(&self.words[open + 1..end], Keyword::RETURNING);
+        let select_start = if statement.is_some() {
+            returning.map_or(end, |offset| open + 1 + offset)
+        } else {
+            open + 1
+        };
+        let (mut body, _) = self.replace_uses(open + 1..select_start)?;
+        let (select_words, table_names) = self.replace_uses(select_start..end)?;
+        body.extend(select_words);
+        let (anchor, mut chooses_rows, mut returned_row) = (self.words[end].0.span, false, None);
         let select = if statement.is_some() {
-            table_names.clear();
             let target = self.find_target(open + 1..end).map(|target| self.get_name(target));
             self.add_changed_table(
                 target.unwrap_or_default(),
                 get_keyword(&body[0].0.token) == Keyword::DELETE,
             );
-            self.statements.push(StatementText::from_words(&body));
-            self.create_returning_select(&body, anchor)
+            let select = self.create_returning_select(&body, anchor).map(|(select, row)| {
+                returned_row = Some(row);
+                select
+            });
+            self.add_statement(&body);
+            select
         } else {
             chooses_rows = [Keyword::LIMIT, Keyword::FETCH]
                 .into_iter()
@@ -153,25 +216,68 @@ impl Lowering<'_> {
             chooses_rows,
             use_count: 0,
             statement,
+            returned_row,
         });
         Ok(())
     }
 
     /// The statement has the words before `clause_start`, and those from `start` on.
     fn add_main_statement(&mut self, clause_start: usize, start: usize) -> Result<()> {
-        let rest = &self.words[start..];
-        // A device reads results through queries, so a SELECT of only the changed rows has no effect.
-        let is_result = clause_start == 0
-            && !self.statements.is_empty()
-            && !is_change(rest)
-            && rest.iter().all(|candidate| candidate.0.token != Token::LParen)
-            && find_top(rest, Keyword::WHERE).is_none();
-        if !is_result {
-            let (rest, _) = self.replace_uses(start..self.words.len())?;
-            let words = [&self.words[..clause_start], &rest].concat();
-            self.statements.push(StatementText::from_words(&words));
+        if clause_start == 0 && self.discard_result(start) {
+            return Ok(());
         }
+        // The clause of an insert's SELECT does not reach its ON CONFLICT.
+        let is_conflict = |index: usize| {
+            find_top(&self.words[start..], Keyword::CONFLICT) == Some(index + 1 - start)
+                && get_keyword(&self.words[index].0.token) == Keyword::ON
+        };
+        let end = (start..self.words.len()).find(|&index| clause_start > 0 && is_conflict(index));
+        let end = end.unwrap_or(self.words.len());
+        let (rest, _) = self.replace_uses(start..end)?;
+        self.add_statement(&[&self.words[..clause_start], &rest, &self.words[end..]].concat());
         Ok(())
+    }
+
+    /// Whether the main statement at `start` can be left out: it selects only names and numbers from the queries that
+    /// change rows, and a device reads results through queries. If it is a guard, their statements must take its place.
+    fn discard_result(&mut self, start: usize) -> bool {
+        use Token::{Comma, Mul, Number, Period};
+        let rest = &self.words[start..];
+        let is_plain = |word: &Word| {
+            matches!(word.0.token, Token::Word(_) | Number(..) | Comma | Period | Mul)
+        };
+        if self.statements.is_empty()
+            || get_keyword(&rest[0].0.token) != Keyword::SELECT
+            || !rest.iter().all(is_plain)
+            || [Keyword::WHERE, Keyword::ON, Keyword::HAVING]
+                .iter()
+                .any(|&keyword| find_top(rest, keyword).is_some())
+        {
+            return false;
+        }
+        let items = &rest[1..find_top(rest, Keyword::FROM).unwrap_or(rest.len())];
+        let is_guard = items.iter().all(|word| {
+            matches!(word.0.token, Number(..) | Comma)
+                || get_keyword(&word.0.token) == Keyword::TRUE
+        });
+        let relations = self.relations.iter().filter(|relation| relation.0 >= start);
+        let indexes = relations.map(|&(index, has_schema)| {
+            self.tables
+                .iter()
+                .rfind(|table| !has_schema && table.name == self.get_name(index))?
+                .statement
+        });
+        let Some(indexes) = indexes.collect::<Option<Vec<_>>>() else { return false };
+        indexes.into_iter().for_each(|index| self.statements[index].is_row_required |= is_guard);
+        true
+    }
+
+    fn add_statement(&mut self, words: &[Word]) {
+        let mut text = StatementText::from_words(words);
+        let rows = self.tables.iter().flat_map(|table| &table.returned_row);
+        text.returned_row_clauses
+            .extend(rows.map(|row| (row.table_clauses.clone(), row.setting_clauses.clone())));
+        self.statements.push(text);
     }
 
     /// The words of `range` with a subquery for each use of an earlier query, and the tables that they name.
@@ -204,10 +310,17 @@ impl Lowering<'_> {
                         "use it once, or pass the key of its row as an argument",
                     ));
                 }
-                table
-                    .statement
-                    .into_iter()
-                    .for_each(|item| self.statements[item].is_row_read = true);
+                let mut names = table.table_names.iter().chain([&name]);
+                if let Some(name) = names.find(|name| self.inner_names.contains(name)) {
+                    let message = format!(
+                        "the name \"{name}\" of an inner WITH query is also that of an outer one, or of a table that an outer one reads"
+                    );
+                    return Err(Problem::new(line, message, "rename the inner query"));
+                }
+                if let Some((index, row)) = table.statement.zip(table.returned_row.as_ref()) {
+                    self.statements[index].is_row_required = true;
+                    self.statements[index].returning_clause = Some(row.returning_clause.clone());
+                }
                 table_names.extend_from_slice(&table.table_names);
                 let span = word.0.span;
                 words.extend(
@@ -305,8 +418,12 @@ impl Lowering<'_> {
         (is_call && !self.changed_names.is_empty()).then(|| format!("{name}()"))
     }
 
-    /// The SELECT that has the row of the RETURNING clause of `body`, once that has run as a statement.
-    fn create_returning_select(&self, body: &[Word], anchor: Span) -> Result<Vec<Word>> {
+    /// The SELECT that stands for the RETURNING clause of `body`, which becomes the next statement.
+    fn create_returning_select(
+        &self,
+        body: &[Word],
+        anchor: Span,
+    ) -> Result<(Vec<Word>, ReturnedRow)> {
         let mut text = StatementText::from_words(body);
         let (line, statement) = (text.get_line(0), parse_statement(&mut text)?);
         let refuse = || {
@@ -359,13 +476,40 @@ impl Lowering<'_> {
             ));
         }
         let (alias, conditions) = (quote_identifier(target.get_alias()), conditions.join(" and "));
-        let clauses = format!("from {} as {alias} where {conditions} limit null", name.join("."));
-        Ok([
+        let clauses =
+            create_words(&format!("from {} as {alias} where {conditions}", name.join(".")), anchor);
+        let select = [
             &create_words("select", body[position].0.span),
             &body[position + 1..],
-            &create_words(&clauses, anchor),
+            &clauses,
+            &create_words("limit null", anchor),
         ]
-        .concat())
+        .concat();
+        if bound.block.relations.len() > 1 && bound.action == Action::Update {
+            self.check_own_columns(&select)?;
+        }
+        let table_clauses = StatementText::from_words(&clauses).sql;
+        Ok((
+            select,
+            ReturnedRow::new(
+                self.statements.len(),
+                (&table.name, target.get_alias()),
+                table_clauses,
+            ),
+        ))
+    }
+
+    /// Refuses a `select` that names a column of an update's FROM, which could be taken for one of the statement around it.
+    fn check_own_columns(&self, select: &[Word]) -> Result<()> {
+        let mut binder =
+            Binder::new(self.schema, Mode::Mutation, None, vec![None; self.parameter_count]);
+        let syntax::Statement::Select(select) =
+            parse_statement(&mut StatementText::from_words(select))?
+        else {
+            unreachable!("it begins with SELECT")
+        };
+        binder.open_block(&select.from, None)?;
+        binder.bind_items(&select.items).map(drop)
     }
 
     /// The index of the word that names the target of the change in `range`.
@@ -385,6 +529,12 @@ impl Lowering<'_> {
 
 fn get_keyword(token: &Token) -> Keyword {
     if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+fn only_reads(body: &ast::SetExpr) -> bool {
+    use ast::SetExpr::{Query, Select, SetOperation, Values};
+    matches!(body, Select(_) | SetOperation { .. } | Values(_))
+        || matches!(body, Query(query) if only_reads(&query.body))
 }
 
 fn is_change(words: &[Word]) -> bool {

@@ -20,6 +20,8 @@ const ACCEPTED: &[&str] = &[
      UPDATE job_tasks SET reading = 1 FROM every_job
      WHERE job_tasks.id = :id AND job_id = every_job.id AND technician_id = :auth_technician_id",
     "WITH deleted AS (DELETE RETURNING id) SELECT id FROM deleted",
+    "WITH deleted AS (DELETE RETURNING id) SELECT 1 FROM deleted",
+    "WITH deleted AS (DELETE FROM notes WHERE author_id = :auth_technician_id) SELECT 1",
     "-- else reject: not_yours\nSELECT 1 FROM jobs WHERE id = :job_id AND technician_id = :auth_technician_id;
      -- else reject: Missing2\nDELETE",
 ];
@@ -54,6 +56,12 @@ const REFUSED: &[(&str, &str)] = &[
         "WITH deleted AS (DELETE FROM jobs WHERE id = :job_id AND technician_id = :auth_technician_id) DELETE",
         "without seeing the change",
     ),
+    ("WITH own AS (OWN_JOBS), deleted AS (DELETE) SELECT id FROM own", "cannot contain a SELECT"),
+    ("WITH deleted AS (DELETE FROM notes WHERE author_id = :auth_technician_id RETURNING id) SELECT 1 FROM deleted", "final SELECT requires"),
+    ("WITH deleted AS (WITH own AS (OWN_JOBS) DELETE) SELECT 1", "must begin with"),
+    ("WITH task AS (UPDATE job_tasks SET reading = 1 FROM jobs
+          WHERE job_tasks.id = :task_id AND jobs.id = job_id AND technician_id = :auth_technician_id RETURNING created_at)
+      UPDATE notes SET created_at = (SELECT created_at FROM task) WHERE id = :id AND author_id = :auth_technician_id", "created_at"),
     ("-- else reject: no_row\nDELETE", "own rejection codes"),
     ("-- else reject: 23505\nDELETE", "not a rejection code"),
     ("-- else reject: one\n-- else reject: two\nDELETE", "two rejection codes"),

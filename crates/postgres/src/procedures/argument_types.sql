@@ -58,6 +58,13 @@ BEGIN
         FROM muster.resolve_argument_type(parameter_use) AS type_name);
 END $$;
 
+-- What follows a timestamp from an element (timestamps.rs), so that it counts as UTC too.
+CREATE OR REPLACE FUNCTION muster.format_element_conversion(element_use jsonb) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN CASE WHEN ARRAY[(element_use ->> 'type')::regtype, muster.resolve_argument_type(element_use)::regtype]
+        @> '{timestamp,timestamptz}' THEN 'AT TIME ZONE ''UTC''' ELSE '' END;
+END $$;
+
 -- The SQL of `part`, which has `uses` and a `suffix`. Only the text of a trial needs `assumptions`.
 CREATE OR REPLACE FUNCTION muster.format_statement(part jsonb, arguments text[], assumptions jsonb, column_list text)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -65,6 +72,7 @@ BEGIN
     RETURN (
         SELECT coalesce(string_agg((own ->> 'prefix') || CASE
             WHEN own ? 'number' THEN muster.format_argument(own, arguments[(own ->> 'number')::integer])
+            WHEN own ? 'is_element' THEN muster.format_element_conversion(own)
             WHEN own ? 'is_column_list' THEN coalesce(column_list, '')
             WHEN own ? 'assumed_comparison' THEN (assumptions -> 'true_comparisons' ? (own ->> 'assumed_comparison'))::text
             WHEN own ? 'traced_columns' THEN muster.format_trial_relation(own, assumptions)

@@ -8,6 +8,7 @@
 --                 is not built in
 --   fingerprint   the result of muster.hash_candidates
 --   observers     those of its text (sharing.sql), unless it is a CALL
+--   zone_conversions    the result of muster.count_zone_conversions
 --   has_volatile_calls, has_application_calls    which functions it calls
 
 -- A hash of all that the names could resolve to. While it is unchanged, so is the binding.
@@ -47,6 +48,14 @@ RETURN (
         regexp_match(part, ':selectedCols \(b([^)]*)\) :insertedCols \(b([^)]*)\) :updatedCols \(b([^)]*)\)') AS sets,
         string_to_table(trim(array_to_string(sets, '')), ' ') AS number
     WHERE starts_with(part, table_id || ' '));
+
+-- By function, how often `tree` converts between `timestamp` and `timestamptz`, or compares them, in the session's time zone.
+CREATE OR REPLACE FUNCTION muster.count_zone_conversions(tree text) RETURNS jsonb LANGUAGE sql STABLE
+RETURN (
+    SELECT coalesce(jsonb_object_agg(function_name, call_count), '{}') FROM (
+        SELECT proname, count(*) FROM regexp_matches(tree, ':(?:funcid|opfuncid) (\d+)', 'g') AS own JOIN pg_proc ON oid = own[1]::oid
+        WHERE oid < 16384 AND provolatile = 's' AND (proargtypes::oid[] || prorettype)::regtype[] @> '{timestamp,timestamptz}'
+        GROUP BY proname) AS calls (function_name, call_count));
 
 -- The binding that statement `number` has now. PostgreSQL resolves it as the body of a function,
 -- whose creation is rolled back. `types` has the type of each use of a parameter.
@@ -103,6 +112,7 @@ BEGIN
                 SELECT DISTINCT muster.describe_object(refclassid, refobjid) FROM uses
                 WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass) AND refobjid >= 16384),
             'observers', ARRAY(SELECT muster.list_expression_observers(tree) ORDER BY 1),
+            'zone_conversions', muster.count_zone_conversions(tree),
             'has_volatile_calls', bool_or(provolatile = 'v'), 'has_application_calls', bool_or(NOT muster.is_native(own)))
         INTO binding FROM muster.list_called_functions(tree) AS own;
         binding := binding || jsonb_build_object('fingerprint', muster.hash_candidates(names, binding -> 'tables'));
@@ -187,6 +197,11 @@ BEGIN
               AND NOT (own @> '{"is_exact": false}' AND EXISTS (SELECT FROM old WHERE old.own @> '{"is_exact": true}' AND old.own IN (TABLE new)))
               AND NOT (own ? 'argument_count' AND NOT EXISTS (
                   SELECT FROM old WHERE NOT is_present OR old.own -> 'argument_count' = new.own -> 'argument_count'))
+            UNION ALL
+            SELECT 7, '42804', format('the mutation would now convert a timestamp in the time zone %s, and not as UTC', current_setting('TimeZone')), true
+            FROM jsonb_each(present -> 'zone_conversions') AS calls (function_name, call_count)
+            WHERE has_new_types AND deployed ? 'zone_conversions' AND call_count > coalesce(deployed -> 'zone_conversions' -> function_name, '0')
+              AND EXISTS (SELECT FROM generate_series(now() - interval '1 year', now(), '1 month') AS instant WHERE date_part('timezone', instant) <> 0)
         ) AS changes (rank, code, message, is_gone) ORDER BY rank, message LIMIT 1);
 END $$;
 

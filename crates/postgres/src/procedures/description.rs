@@ -14,7 +14,9 @@ use muster_plan::{
 };
 use serde_json::{Value as Json, json};
 
+use super::create_executed_plan;
 use super::returned_keys::list_returned_columns;
+use super::timestamps::{list_element_times, remove_timestamp_casts};
 use crate::sql::join;
 
 pub(super) fn describe_role(role: &PolicyRole) -> Json {
@@ -157,8 +159,16 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["list_arguments"] = describe_list_arguments(plan, statement, &outline);
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
     description["assigned_parameters"] = describe_assigned_parameters(&outline);
-    description["names"] = describe_names(plan, statement, &outline);
-    let mut texts = Template::describe(plan, index, &outline, &[]);
+    let uncast = &remove_timestamp_casts(plan.clone()).statements[index];
+    description["names"] = describe_names(plan, uncast, &uncast.create_outline(parameters));
+    let executed = remove_timestamp_casts(create_executed_plan(plan));
+    let executed_outline = executed.statements[index].create_outline(parameters);
+    let mut texts = Template::describe(&executed, index, &executed_outline, &[]);
+    if let (Some(clause), Json::String(suffix)) =
+        (&statement.returning_clause, &mut texts["suffix"])
+    {
+        *suffix += &format!(" {clause}");
+    }
     for key in ["uses", "suffix", "source", "key_count"] {
         description[key] = texts[key].take();
     }
@@ -331,18 +341,15 @@ fn describe_inserted_values(statement: &Statement, outline: &StatementOutline) -
 /// column list of an insert without one, and then the type of each of `parameter_uses`.
 fn describe_names(plan: &MutationPlan, statement: &Statement, outline: &StatementOutline) -> Json {
     let (sql, parameters) = (&statement.sql, &plan.parameters);
-    let parameter_uses = Vec::from_iter(
-        outline
-            .parameter_uses
-            .iter()
-            .map(|parameter_use| describe_use(plan, outline, parameter_use)),
-    );
-    let arguments = outline.parameter_uses.iter().zip(&parameter_uses).zip(2..).map(
-        |((usage, item), number)| {
+    let (ranges, parameter_uses): (Vec<_>, Vec<_>) = (outline.parameter_uses.iter())
+        .map(|usage| (usage.range.clone(), describe_use(plan, outline, usage)))
+        .chain(list_element_times(statement, outline))
+        .unzip();
+    let arguments =
+        ranges.into_iter().zip(&parameter_uses).zip(2..).map(|((range, item), number)| {
             let dimensions = item["dimensions"].as_str().unwrap_or_default();
-            (usage.range.clone(), format!("(NULL::%{number}$s{dimensions})"))
-        },
-    );
+            (range, format!("(NULL::%{number}$s{dimensions})"))
+        });
     let column_list =
         outline.omitted_list.map(|(position, _)| (position..position, "%1$s ".to_owned()));
     let names = list_statement_names(sql);
@@ -409,6 +416,7 @@ struct Template<'a> {
     comparisons: &'a [ArgumentComparison],
     statement_index: usize,
     has_role: bool,
+    element_times: Vec<(Range<usize>, Json)>,
     /// What each placeholder stands for. It keeps its number when a guard is copied.
     uses: Vec<Json>,
     /// The parameter of each of the outline's uses, which are the first placeholders.
@@ -430,8 +438,17 @@ impl<'a> Template<'a> {
             .unzip();
         let statement @ Statement { sql, .. } = &plan.statements[statement_index];
         let has_role = plan.policy_role.is_some();
-        let mut template =
-            Self { sql, outline, comparisons, statement_index, has_role, uses, parameters };
+        let element_times = list_element_times(statement, outline);
+        let mut template = Self {
+            sql,
+            outline,
+            comparisons,
+            statement_index,
+            has_role,
+            element_times,
+            uses,
+            parameters,
+        };
         let key_count_sql = create_key_count_sql(plan, statement, |index| {
             let position = outline
                 .parameter_uses
@@ -492,6 +509,12 @@ impl<'a> Template<'a> {
         let uses = uses.filter(|(item, _)| contains(&item.range));
         let mut replacements =
             Vec::from_iter(uses.map(|(item, number)| (item.range.clone(), format!("${number}"))));
+        for (value_range, usage) in self.element_times.clone() {
+            if contains(&value_range) {
+                replacements
+                    .push((value_range.end..value_range.end, format!(" {}", self.add_use(usage))));
+            }
+        }
         for (index, relation) in self.outline.relations.iter().enumerate() {
             let names = BTreeSet::from_iter(self.iter_operands(index).map(|operand| &operand.name));
             let Some(name_range) = relation

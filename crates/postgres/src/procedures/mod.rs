@@ -4,6 +4,7 @@ mod call_forms;
 mod description;
 mod observers;
 mod returned_keys;
+mod timestamps;
 mod upgrade;
 
 use muster_catalog::order_guards;
@@ -91,7 +92,7 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         })
     }));
     let call_forms = create_call_forms_sql(plan);
-    let plan = &move_enum_casts(plan);
+    let plan = &move_enum_casts(&create_executed_plan(plan));
     let function_name = format!("muster.mutation_{id:016x}");
     let names = join(&plan.parameters, |parameter| quote_literal(&parameter.get_sql_name()));
     let mut sql =
@@ -157,6 +158,17 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("released_push.sql")
 }
 
+/// `plan` with the SQL that runs in the place of that which is analysed.
+fn create_executed_plan(plan: &MutationPlan) -> MutationPlan {
+    let mut executed = plan.clone();
+    for statement in &mut executed.statements {
+        if let Some(sql) = statement.executed_sql.take() {
+            statement.sql = sql;
+        }
+    }
+    executed
+}
+
 /// Makes each enum parameter text, which the statements cast. A session keeps the type of a variable,
 /// also after that type is replaced.
 fn move_enum_casts(plan: &MutationPlan) -> MutationPlan {
@@ -193,7 +205,7 @@ fn create_mutation_function(
 ) -> String {
     let mut body =
         "#variable_conflict use_column\nDECLARE muster_row_count bigint; muster_key_count bigint; \
-        muster_hash bigint; muster_role text := current_setting('role');\n"
+        muster_hash bigint; muster_row text; muster_role text := current_setting('role');\n"
             .to_owned();
     for (parameter, number) in plan.parameters.iter().zip(1..) {
         let value_type = parameter.value_type.strip_modifier().to_sql();
@@ -283,7 +295,9 @@ fn create_counting_sql(statement: &Statement, parameters: &[Parameter]) -> Strin
         );
     }
     let mut sql = order_guards(&statement.sql, parameters);
-    if let Some(calls) = sql.strip_prefix("select ") {
+    if let Some(clause) = &statement.returning_clause {
+        sql = format!("{sql} {clause} INTO muster_row");
+    } else if let Some(calls) = sql.strip_prefix("select ") {
         sql = format!("PERFORM {calls}");
     } else if statement.action == Action::Call {
         // PL/pgSQL's own CALL assigns the procedure's outputs to its arguments.
