@@ -72,11 +72,11 @@ pub async fn check_application(
     Ok(compilation)
 }
 
-async fn run_compiler<'a>(
+pub(crate) async fn run_compiler<'a>(
     client: &Client,
     schema: &'a Schema,
     [queries_sql, mutations_sql]: &[String; 2],
-) -> Result<Compiler<'a>, CheckError> {
+) -> Result<Compiler<'a>, tokio_postgres::Error> {
     let mut compiler = Compiler::run(schema, queries_sql, mutations_sql);
     while schema.probes.answer_questions(client).await? {
         compiler = Compiler::run(schema, queries_sql, mutations_sql);

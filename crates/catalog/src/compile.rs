@@ -70,6 +70,8 @@ pub(crate) struct Compiler<'a> {
     /// By the name of each re-executed query.
     pub executables: BTreeMap<String, ExecutableQuery>,
     pub diagnostics: Vec<Diagnostic>,
+    /// Those of `diagnostics` that come from the access check.
+    pub access_refusals: Vec<Diagnostic>,
 }
 
 /// Compiles without a database. Unlike [`crate::check_application`], it does not find the errors
@@ -94,6 +96,7 @@ impl<'a> Compiler<'a> {
             statements: Vec::new(),
             executables: BTreeMap::new(),
             diagnostics: Vec::new(),
+            access_refusals: Vec::new(),
         };
         if schema.encoding != "UTF8" {
             let message = format!("the database's encoding is {}", schema.encoding);
@@ -132,12 +135,14 @@ impl<'a> Compiler<'a> {
             let result = compiler.add_mutation(&source);
             compiler.report_result(MUTATIONS_FILE, &source, result);
         }
-        for mutation in &compiler.mutations {
-            let problem = mutation.check_references(&compiler.references).err();
-            let name = Some(&*mutation.plan.name);
-            let diagnostic = problem
-                .map(|problem| problem.into_diagnostic(Severity::Error, MUTATIONS_FILE, name));
-            compiler.diagnostics.extend(diagnostic);
+        let problems = compiler.mutations.iter().filter_map(|mutation| {
+            Some((
+                mutation.plan.name.clone(),
+                mutation.check_references(&compiler.references).err()?,
+            ))
+        });
+        for (name, problem) in Vec::from_iter(problems) {
+            compiler.report_error(MUTATIONS_FILE, Some(&name), problem);
         }
         compiler
     }
@@ -244,7 +249,10 @@ impl<'a> Compiler<'a> {
 
     fn report_error(&mut self, file: &str, definition: Option<&str>, problem: Problem) {
         self.missing_declarations.extend(problem.declaration.clone());
-        self.diagnostics.push(problem.into_diagnostic(Severity::Error, file, definition));
+        let is_of_access = problem.exemption.is_some() || problem.is_final;
+        let diagnostic = problem.into_diagnostic(Severity::Error, file, definition);
+        self.access_refusals.extend(is_of_access.then(|| diagnostic.clone()));
+        self.diagnostics.push(diagnostic);
     }
 
     fn report_result(&mut self, file: &str, source: &DefinitionSource, result: Result<()>) {
@@ -550,7 +558,7 @@ fn combine_refusals(cause: Problem, problem: Problem) -> Problem {
             } else {
                 cause.fix
             };
-            Problem { message, fix, ..cause }
+            Problem { message, fix, is_final: problem.is_final, ..cause }
         }
     }
 }

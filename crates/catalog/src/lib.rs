@@ -33,9 +33,11 @@ mod role_access;
 mod schema;
 mod schema_loader;
 mod source;
+mod sql_names;
 mod statement_text;
 mod stored;
 mod stored_inputs;
+mod stored_source;
 mod syntax;
 mod table_check;
 mod unmatched_values;
@@ -62,8 +64,10 @@ pub use schema_loader::{PRINT_SETTINGS_SQL, load_overloads, load_schema};
 pub use source::{
     DefinitionSource, RewrittenSql, TokenError, rewrite_parameters, split_definitions,
 };
+pub use sql_names::{list_locked_names, list_qualifiers};
 pub use statement_text::{
     StatementNames, create_forwarding_select, has_wildcard, list_statement_names,
 };
 pub use stored::{find_undeclared_links, find_unsafe_definitions, require_guarded_rows};
 pub use stored_inputs::is_tested_on_device;
+pub use stored_source::recheck_access;

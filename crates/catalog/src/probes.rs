@@ -10,6 +10,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{Kind, Type as PostgresType};
 use tokio_postgres::{Client, Error, Row};
 
+use crate::access::DeclaredFunctions;
 use crate::overloads::resolve_statement;
 use crate::reexecution::{ResolvedStatement, resolve_query};
 use crate::schema_loader::PRINT_SETTINGS_SQL;
@@ -72,7 +73,7 @@ pub struct Probes {
     function_kinds: Questions<FunctionKind>,
     /// By the SQL of an expression: whether it uses an operator, a function or a cast of the application.
     application_objects: Questions<bool>,
-    /// By the role of a query, which can be empty, a zero byte and its SQL.
+    /// By the JSON of the arguments of [`Self::resolve_query`].
     queries: Questions<Result<Arc<ResolvedStatement>, String>>,
     /// By name: why a node cannot maintain a query, where only a check of its plans has shown that.
     pub(crate) unmaintainable_queries: Arc<Mutex<BTreeMap<String, crate::diagnostic::Problem>>>,
@@ -143,8 +144,9 @@ impl Probes {
         &self,
         sql: &str,
         role: Option<&str>,
+        functions: &DeclaredFunctions,
     ) -> Option<Result<Arc<ResolvedStatement>, String>> {
-        self.queries.find_answer(format!("{}\0{sql}", role.unwrap_or_default()))
+        self.queries.find_answer(serde_json::json!((sql, role, functions)).to_string())
     }
 
     /// Answers the recorded questions, and returns whether there were any. It changes nothing.
@@ -178,11 +180,9 @@ impl Probes {
             Ok(!identities.is_ok_and(|identities| identities.is_empty()))
         };
         let resolve_tree = |question: String| async move {
-            let (role, sql) =
-                question.split_once('\0').expect("resolve_query has added the separator");
-            Ok(resolve_query(client, sql, Some(role).filter(|role| !role.is_empty()))
-                .await?
-                .map(Arc::new))
+            let (sql, role, functions): (String, Option<String>, _) =
+                serde_json::from_str(&question).expect("resolve_query has serialized them");
+            Ok(resolve_query(client, &sql, role.as_deref(), &functions).await?.map(Arc::new))
         };
         Ok(self.queries.answer_all(resolve_tree).await?
             | self.application_objects.answer_all(find_object).await?

@@ -36,8 +36,23 @@ impl DecisionArguments {
         access: &AccessDeclarations,
     ) -> anyhow::Result<Vec<(DefinitionId, Decision)>> {
         let states = DefinitionStates::load_for_deployment(client, access).await?;
-        let outdated = states.list_outdated_definitions(client, catalog).await?;
+        let retired_names = self.retire_old.as_deref().unwrap_or_default();
+        let outdated = states.list_outdated_definitions(client, catalog, retired_names).await?;
         self.check_names(catalog, &outdated)?;
+        for name in
+            retired_names.iter().filter(|name| outdated.iter().all(|old| *old.name != ***name))
+        {
+            let is_derived = catalog.find_query(name).is_some_and(|plan| plan.parent.is_some())
+                || catalog
+                    .find_composed_query(name)
+                    .is_some_and(|query| query.find_parent_name().is_some());
+            ensure!(
+                !is_derived,
+                "--retire-old cannot retire {name}, because devices compute it from the rows of another query. \
+                 Change and retire that query. Nothing was deployed."
+            );
+            eprintln!("no node serves an old version of {name}, so there is none to retire");
+        }
         let (mut decisions, mut problems) = (Vec::new(), Vec::new());
         for definition in &outdated {
             let name = &definition.name;

@@ -11,13 +11,18 @@ pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 /// The claims that differ between a token and its refresh.
 pub const ISSUANCE_CLAIMS: [&str; 4] = ["exp", "iat", "jti", "nbf"];
 
-/// The claims in a token's payload, whose numbers keep their values. A member of a claim is also a
-/// claim, such as `realm_access.roles`, unless the payload has one of that name.
-pub fn parse_claims(payload: &[u8]) -> serde_json::Result<JsonObject> {
+/// The members of a token's payload, whose numbers keep their values.
+pub fn parse_payload(payload: &[u8]) -> serde_json::Result<JsonObject> {
     let mut claims =
         parse_json(serde_json::from_slice::<&serde_json::value::RawValue>(payload)?.get())?;
     simplify_json(&mut claims);
-    let mut claims: JsonObject = serde_json::from_value(claims)?;
+    serde_json::from_value(claims)
+}
+
+/// Like [`parse_payload`]. A member of a claim is also a claim, such as `realm_access.roles`, unless the
+/// payload has one of that name.
+pub fn parse_claims(payload: &[u8]) -> serde_json::Result<JsonObject> {
+    let mut claims = parse_payload(payload)?;
     let mut members = list_members(&claims);
     members.extend(list_members(&members));
     for (name, value) in members {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use muster_catalog::{Dependencies, ExecutableQuery};
-use muster_plan::{JsonObject, QueryPlan, Type, Value, format_json};
+use muster_plan::{JsonObject, QueryPlan, Type, Value, format_json, parse_payload};
 use muster_stream::{FetchRequest, FetchResult, Snapshot};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type as PostgresType;
@@ -158,13 +158,30 @@ async fn take_checked_snapshot(
     parse_snapshot(header.get(0))
 }
 
-/// The names and values of the statement's settings. The token's payload has the claims among `parameters`.
+/// The names and values of the statement's settings. The token's payload has the claims among `parameters`, and
+/// those of the value after them. See [`Adaptations::needs_payload`].
 fn list_settings(
     plan: &QueryPlan,
     executable: &ExecutableQuery,
     parameters: &[Value],
 ) -> (Vec<String>, Vec<String>) {
     let (mut settings, mut payload) = (executable.settings.clone(), JsonObject::new());
+    let mut add_setting = |name: &str, text: Option<String>| {
+        // PostgreSQL refuses any other name for a setting.
+        if name.starts_with(char::is_alphabetic)
+            && name.chars().all(|character| character.is_alphanumeric() || character == '_')
+        {
+            settings.push((format!("request.jwt.claim.{name}"), text.unwrap_or_default()));
+        }
+    };
+    if let Some(Value::Text(text)) = parameters.get(plan.parameters.len()) {
+        let text_type = Type::Text(None);
+        for (name, json) in parse_payload(text.as_bytes()).unwrap_or_default() {
+            let value = Value::from_claim(&text_type, &json).ok();
+            add_setting(&name, value.and_then(|value| value.to_postgres_text(&text_type)));
+            payload.insert(name, json);
+        }
+    }
     let mut claims = Vec::from_iter(
         plan.parameters.iter().zip(parameters).filter(|(parameter, _)| parameter.is_claim),
     );
@@ -172,18 +189,14 @@ fn list_settings(
     claims.sort_by_key(|(claim, _)| {
         (claim.value_type == Type::Jsonb, claim.value_type == Type::Text(None))
     });
+    let mut read_claims = JsonObject::new();
     for (claim, value) in claims {
-        payload.insert(claim.name.to_string(), value.to_exact_json(&claim.value_type));
-        // PostgreSQL refuses any other name for a setting.
-        if claim.name.starts_with(char::is_alphabetic)
-            && claim.name.chars().all(|character| character.is_alphanumeric() || character == '_')
-        {
-            let text = value.to_postgres_text(&claim.value_type).unwrap_or_default();
-            settings.push((format!("request.jwt.claim.{}", claim.name), text));
-        }
+        read_claims.insert(claim.name.to_string(), value.to_exact_json(&claim.value_type));
+        add_setting(&claim.name, value.to_postgres_text(&claim.value_type));
     }
+    read_claims.extend(payload);
     settings.push(("plan_cache_mode".into(), "auto".into()));
-    settings.push(("request.jwt.claims".into(), format_json(&payload.into())));
+    settings.push(("request.jwt.claims".into(), format_json(&read_claims.into())));
     if let Some(role) = plan.reexecution.as_ref().and_then(|reexecution| reexecution.role.clone()) {
         settings.extend([("row_security".into(), "on".into()), ("role".into(), role)]);
     }

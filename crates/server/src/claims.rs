@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use muster_plan::{JsonObject, Parameter, Value, encode_row};
+use muster_plan::{
+    ISSUANCE_CLAIMS, JsonObject, Parameter, Value, encode_row, format_json, parse_payload,
+};
 use muster_postgres::{Mutation, list_target_keys};
 
 use crate::auth::{Token, bind_claim};
@@ -15,6 +17,16 @@ pub(crate) fn format_database_claims(config: &AuthConfig, token: &Token) -> Arc<
         None => token.payload.clone(),
         Some(_) => encode_database_claims(config, token.claims.clone()).into(),
     }
+}
+
+/// What the declared functions of a re-executed query read there. It is equal for a token and its refresh.
+pub(crate) fn format_query_claims(config: &AuthConfig, token: &Token) -> String {
+    let mut claims = parse_payload(token.payload.as_bytes()).unwrap_or_default();
+    if config.database_claims.is_some() {
+        claims.clone_from(&token.claims);
+    }
+    claims.retain(|name, _| config.is_database_claim(name) && !ISSUANCE_CLAIMS.contains(&&**name));
+    format_json(&claims.into())
 }
 
 /// The JSON of those `claims` that the database gets.

@@ -17,6 +17,8 @@ use muster_protocol::{
 use muster_views::ViewName;
 
 use crate::auth::Token;
+use crate::claims::format_query_claims;
+use crate::config::AuthConfig;
 use crate::error::create_error;
 use crate::transactions::TransactionPlans;
 
@@ -32,6 +34,8 @@ pub(crate) struct Definitions {
     suspensions: BTreeMap<DefinitionId, String>,
     /// The claims that some query reads, once per type.
     query_claims: Vec<Parameter>,
+    /// Whether [`Adaptations::needs_payload`] holds for some query.
+    needs_payload: bool,
     /// The claims that some mutation reads, once per type.
     mutation_claims: Vec<Parameter>,
     /// Whether the database records the effect of some mutation.
@@ -141,7 +145,8 @@ impl Definitions {
             *catalog = adaptations.get_catalog(id).unwrap_or(catalog).clone();
             self.whole_catalogs.extend([(id, is_whole), (catalog.id, is_whole)]);
         }
-        Self { adaptations, ..self }
+        let needs_payload = self.queries.values().any(|plan| adaptations.needs_payload(plan));
+        Self { adaptations, needs_payload, ..self }
     }
 
     pub fn has_catalog(&self) -> bool {
@@ -166,9 +171,11 @@ impl Definitions {
     }
 
     /// Whether both tokens bind every query to the same view.
-    pub fn has_equal_claims(&self, first: &Token, second: &Token) -> bool {
+    pub fn has_equal_claims(&self, config: &AuthConfig, first: &Token, second: &Token) -> bool {
         let mut names = self.query_claims.iter().map(|claim| &*claim.name);
         names.all(|name| first.claims.get(name) == second.claims.get(name))
+            && (!self.needs_payload
+                || format_query_claims(config, first) == format_query_claims(config, second))
     }
 
     /// Whether `token` has the claims of a query in the newest catalog, and lacks them in catalog `id`.
@@ -215,6 +222,7 @@ impl Definitions {
     pub fn bind_subscription(
         &self,
         subscription: &Subscription,
+        config: &AuthConfig,
         token: &Token,
     ) -> Result<BoundSubscription, WireError> {
         let extend_window = |(id, level)| self.queries.get(&id)?.extend_window(level).map(Arc::new);
@@ -231,8 +239,11 @@ impl Definitions {
         };
         let arguments = decode_row(&subscription.arguments).map_err(|error| refuse(&error))?;
         check_decoded_size(&arguments, QUERY_ARGUMENTS_SIZE_MAX).map_err(|error| refuse(&error))?;
-        let parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
+        let mut parameters = bind_parameters(&plan.parameters, arguments, &token.claims)
             .map_err(|error| refuse(&error))?;
+        if self.adaptations.needs_payload(&plan) {
+            parameters.push(Value::Text(format_query_claims(config, token).as_str().into()));
+        }
         let Subscription { id, digest, is_large_set, .. } = *subscription;
         Ok(BoundSubscription { id, plan, parameters, digest, is_large_set })
     }

@@ -43,13 +43,24 @@ pub struct AccessDeclarations {
     public_tables: Vec<QualifiedName>,
     /// Every device may read the rows in which one of these is NULL.
     public_row_columns: Vec<ColumnName>,
-    /// The name of each function whose body PostgreSQL does not analyze, and the tables that it reads.
-    function_tables: Vec<(Vec<String>, Vec<QualifiedName>)>,
+    pub(crate) functions: DeclaredFunctions,
     spare_row_tables: Vec<QualifiedName>,
     allows_all_spare_rows: bool,
     /// The default of `-- policies of:`.
     pub(crate) role: Option<String>,
     pub(crate) attachment_columns: BTreeSet<AttachmentColumn>,
+}
+
+/// The name of each function whose body PostgreSQL does not analyze, and the tables that it reads.
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct DeclaredFunctions(Vec<(Vec<String>, Vec<QualifiedName>)>);
+
+impl DeclaredFunctions {
+    /// A declaration without a schema applies to every function of that name.
+    pub fn find_tables(&self, function: &QualifiedName) -> Option<&[QualifiedName]> {
+        let qualified_name = [function.schema.to_string(), function.name.to_string()];
+        Some(&self.0.iter().find(|(name, _)| qualified_name.ends_with(name))?.1)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -72,29 +83,31 @@ impl AccessDeclarations {
 
     /// Returns an error for each line of `text` that is invalid, or names what `schema` lacks.
     pub fn parse(schema: &Schema, text: &str) -> Result<Self, Vec<Diagnostic>> {
-        let (mut declarations, mut errors) = (Self::default(), Vec::new());
+        let mut declarations = Self::default();
+        let errors = declarations.add_file(schema, text);
+        if errors.is_empty() { Ok(declarations) } else { Err(errors) }
+    }
+
+    /// These declarations, the role of the earlier file `text`, and those of its lines that are still valid.
+    pub(crate) fn merge_earlier_file(&self, schema: &Schema, text: &str) -> Self {
+        let mut declarations = Self { role: None, ..self.clone() };
+        declarations.add_file(schema, text);
+        declarations
+    }
+
+    fn add_file(&mut self, schema: &Schema, text: &str) -> Vec<Diagnostic> {
+        let mut errors = Vec::new();
         // SQL would take a no-break space for a part of a name.
         let text = normalize_file(text).replace('\u{a0}', " ");
         for (index, text) in text.lines().enumerate() {
-            let problem =
-                declarations.add_line(schema, strip_comment(text).trim(), index + 1).err();
+            let problem = self.add_line(schema, strip_comment(text).trim(), index + 1).err();
             errors.extend(problem.map(|it| it.into_diagnostic(Severity::Error, ACCESS_FILE, None)));
         }
-        if errors.is_empty() { Ok(declarations) } else { Err(errors) }
+        errors
     }
 
     pub(crate) fn allows_spare_rows(&self, table: &QualifiedName) -> bool {
         self.allows_all_spare_rows || self.spare_row_tables.contains(table)
-    }
-
-    /// A declaration without a schema applies to every function of that name.
-    pub(crate) fn find_function_tables(
-        &self,
-        function: &QualifiedName,
-    ) -> Option<&[QualifiedName]> {
-        let qualified_name = [function.schema.to_string(), function.name.to_string()];
-        let mut declarations = self.function_tables.iter();
-        Some(&declarations.find(|(name, _)| qualified_name.ends_with(name))?.1)
     }
 
     pub(super) fn is_public(&self, table: &TableSchema) -> bool {
@@ -190,7 +203,7 @@ impl AccessDeclarations {
                 let columns = value.parse_list(ValueParser::parse_attachment_columns)?;
                 self.attachment_columns.extend(columns.into_iter().flatten());
             }
-            FUNCTION => self.function_tables.push(value.parse_function()?),
+            FUNCTION => self.functions.0.push(value.parse_function()?),
             SPARE_ROWS if value.parser.parse_keyword(Keyword::ALL) => {
                 self.allows_all_spare_rows = true;
             }

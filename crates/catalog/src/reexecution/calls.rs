@@ -189,7 +189,7 @@ impl<'t> Translator<'_, 't> {
         arguments: &[Value],
     ) -> Result<()> {
         let name = &function.name;
-        let Some(tables) = self.schema.access.find_function_tables(name) else {
+        let Some(tables) = self.schema.access.functions.find_tables(name) else {
             let rewrite = if function.is_of_extension {
                 "write the query without it"
             } else {
@@ -219,6 +219,7 @@ impl<'t> Translator<'_, 't> {
             self.effects.declared_tables.push(table);
         }
         (self.effects.has_hidden_reads, self.effects.reads_clock) = (true, true);
+        self.effects.has_declared_call = true;
         Ok(())
     }
 

@@ -47,6 +47,9 @@ pub struct ExecutableQuery {
     pub dependencies: Dependencies,
     /// It calls a function whose tables only its locks show.
     pub has_hidden_reads: bool,
+    /// It calls a function that can read any claim. `None` if release 0.4.0 has compiled it.
+    #[serde(default)]
+    pub has_declared_call: Option<bool>,
     /// An argument can end a pattern of LIKE. If that is an escape character, PostgreSQL reports it only for a text
     /// that matches the rest, which would reveal the text.
     pub has_pattern_argument: bool,
@@ -83,7 +86,8 @@ fn compile_columns<'a>(
     references: &mut References<'a>,
 ) -> Option<Result<ReexecutedQuery>> {
     let text = &definition.statements[0].0;
-    let answer = schema.probes.resolve_query(&text.sql, definition.annotations.role.as_deref())?;
+    let role = definition.annotations.role.as_deref();
+    let answer = schema.probes.resolve_query(&text.sql, role, &schema.access.functions)?;
     let refuse = |objection| Problem::new(text.get_line(0), objection, "");
     Some(answer.map_err(refuse).and_then(|statement| {
         compile_statement(schema, definition, &statement, column_names, references)
@@ -201,6 +205,7 @@ fn compile_statement<'a>(
         settings: resolved.settings.clone(),
         dependencies,
         has_hidden_reads: effects.has_hidden_reads,
+        has_declared_call: Some(effects.has_declared_call),
         has_pattern_argument: effects.has_pattern_argument,
         renewal: None,
         refusal: None,

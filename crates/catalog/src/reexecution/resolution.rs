@@ -7,6 +7,7 @@ use tokio_postgres::{Client, Error, GenericClient};
 
 use super::dependencies::{Dependencies, TextBody};
 use super::tree::Tree;
+use crate::access::DeclaredFunctions;
 use crate::probes::{SETTINGS_SQL, convert_type, get_name, read_objection};
 use crate::schema_loader::PRINT_SETTINGS_SQL;
 
@@ -132,9 +133,10 @@ pub(crate) async fn resolve_query(
     client: &Client,
     sql: &str,
     role: Option<&str>,
+    functions: &DeclaredFunctions,
 ) -> Result<Result<ResolvedStatement, String>, Error> {
     client.batch_execute("BEGIN; SET LOCAL muster.is_handling_ddl = on").await?;
-    let result = resolve_in_transaction(client, sql, role).await;
+    let result = resolve_in_transaction(client, sql, role, functions).await;
     client.batch_execute("ROLLBACK").await?;
     match result {
         Ok(statement) => Ok(statement.ok_or_else(|| TOO_DEEP.into())),
@@ -147,6 +149,7 @@ async fn resolve_in_transaction(
     client: &Client,
     sql: &str,
     role: Option<&str>,
+    functions: &DeclaredFunctions,
 ) -> Result<Option<ResolvedStatement>, Error> {
     let prepared = client.prepare(&remove_null_tests(sql)).await?;
     let type_names = Vec::from_iter(prepared.params().iter().map(|item| get_name(item).to_sql()));
@@ -186,7 +189,10 @@ async fn resolve_in_transaction(
     };
     statement.dependencies.role = role.map(Into::into);
     loop {
-        let [relation_ids, function_ids, operator_ids] = statement.list_unresolved_ids();
+        let [mut relation_ids, function_ids, operator_ids] = statement.list_unresolved_ids();
+        if role.is_some() && relation_ids.is_empty() {
+            relation_ids = statement.list_declared_ids(client, functions).await?;
+        }
         if relation_ids.is_empty() && function_ids.is_empty() {
             let sql =
                 "SELECT oid, oprname::text FROM pg_operator WHERE oid = ANY ($1) AND oid < 16384";
@@ -274,6 +280,22 @@ impl ResolvedStatement {
             });
         }
         ids.map(|ids| ids.into_iter().filter(|&id| id != 0).collect())
+    }
+
+    /// The OIDs of the tables that the loaded functions are declared to read, and that are not loaded. The result
+    /// of such a function rests on their policies too.
+    async fn list_declared_ids(
+        &self,
+        client: &Client,
+        declarations: &DeclaredFunctions,
+    ) -> Result<Vec<u32>, Error> {
+        let opaque = self.functions.values().filter(|function| function.statements.is_none());
+        let tables =
+            opaque.filter_map(|function| declarations.find_tables(&function.name)).flatten();
+        let names = Vec::from_iter(tables.map(QualifiedName::to_sql));
+        let sql = "SELECT DISTINCT name::regclass::oid FROM unnest($1::text[]) AS name ORDER BY 1";
+        let ids = client.query(sql, &[&names]).await?.into_iter().map(|row| row.get(0));
+        Ok(ids.filter(|id| !self.relations.contains_key(id)).collect())
     }
 
     /// It omits a relation whose trees cannot be parsed.

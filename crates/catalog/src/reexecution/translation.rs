@@ -69,6 +69,7 @@ pub(super) struct Effects<'a> {
     pub declared_tables: Vec<&'a TableSchema>,
     /// It calls a function whose tables PostgreSQL only reports after the call.
     pub has_hidden_reads: bool,
+    pub has_declared_call: bool,
     /// An argument can end a pattern of LIKE.
     pub has_pattern_argument: bool,
     pub nullable_parameters: BTreeSet<usize>,

@@ -241,6 +241,14 @@ impl Adaptations {
             .is_some_and(|(_, known)| known.overload_version != facts.overload_version)
     }
 
+    /// Whether a view of `plan` has one more value than `plan` has parameters: the text of the token's payload.
+    pub fn needs_payload(&self, plan: &QueryPlan) -> bool {
+        plan.reexecution.is_some()
+            && self.get_executable(plan).is_ok_and(|executable| {
+                executable.has_declared_call.unwrap_or(executable.has_hidden_reads)
+            })
+    }
+
     /// The statement of the re-executed query `plan`, or why it must not run.
     pub(crate) fn get_executable(&self, plan: &QueryPlan) -> Result<&ExecutableQuery, Error> {
         self.problems.get(&plan.id).cloned().map_or(Ok(()), Err).map_err(Error::QueryFailed)?;

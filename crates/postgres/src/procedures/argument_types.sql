@@ -83,12 +83,20 @@ BEGIN
         FROM jsonb_array_elements(part -> 'uses') WITH ORDINALITY AS u (own, position));
 END $$;
 
+-- muster.list_secured_tables returns the schema and the name of each table that had row-level security at the last deployment.
+DO $$ BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION muster.list_secured_tables() RETURNS name[] LANGUAGE sql STABLE RETURN %L::name[]', (
+        SELECT array_agg(ARRAY[nspname, relname] ORDER BY nspname, relname)
+        FROM pg_class JOIN pg_namespace AS n ON n.oid = relnamespace WHERE relrowsecurity));
+END $$;
+
 -- Changes to a mutation's role and returns the previous one. The mutation waits while the role is missing, or a table
 -- that only policies restrict has none in force.
 CREATE OR REPLACE FUNCTION muster.assume_role(policy_role jsonb) RETURNS text LANGUAGE plpgsql STRICT AS $$
 DECLARE
     previous_role text := current_setting('role');
     table_name text;
+    secured_names name[] := CASE WHEN policy_role -> 'has_calls' = 'true' THEN muster.list_secured_tables() END;
 BEGIN
     IF to_regrole(quote_ident(policy_role ->> 'name')) IS NULL THEN
         RAISE 'role % of the mutation does not exist', policy_role ->> 'name' USING ERRCODE = 'MU101';
@@ -100,6 +108,20 @@ BEGIN
             RAISE 'the policies of % do not apply to role %', table_name, current_user USING ERRCODE = 'MU101';
         END IF;
     END LOOP;
+    -- A function can use any table on which the role has a privilege.
+    IF secured_names IS NOT NULL THEN
+        SELECT format('%I.%I', nspname, relname) INTO table_name
+        FROM generate_series(1, array_length(secured_names, 1)) AS index
+        JOIN pg_namespace AS n ON nspname = secured_names[index][1]
+        JOIN pg_class AS c ON (relname, relnamespace) = (secured_names[index][2], n.oid)
+        WHERE CASE WHEN NOT row_security_active(c.oid) THEN
+            has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(c.oid, 'DELETE') END
+        LIMIT 1;
+        IF FOUND THEN
+            RAISE 'the policies of % do not apply to role %, and a function of the mutation may use that table', table_name, current_user
+            USING ERRCODE = 'MU101';
+        END IF;
+    END IF;
     RETURN previous_role;
 END $$;
 

@@ -19,8 +19,13 @@ use super::returned_keys::list_returned_columns;
 use super::timestamps::{list_element_times, remove_timestamp_casts};
 use crate::sql::join;
 
-pub(super) fn describe_role(role: &PolicyRole) -> Json {
-    json!({"name": role.name, "tables": Vec::from_iter(role.tables.iter().map(|table| table.to_sql()))})
+/// The argument of `muster.assume_role`, if `plan` has a role.
+pub(super) fn describe_role(plan: &MutationPlan) -> Option<Json> {
+    let PolicyRole { name, tables } = plan.policy_role.as_ref()?;
+    let tables = Vec::from_iter(tables.iter().map(|table| table.to_sql()));
+    let has_calls =
+        plan.statements.iter().any(|item| item.action == Action::Call && !item.is_guard_only);
+    Some(json!({"name": name, "tables": tables, "has_calls": has_calls}))
 }
 
 /// The SELECT of an insert with DO NOTHING, whose rows count in place of the inserted ones.
@@ -85,7 +90,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         "trial": needs_trial(plan).then(|| describe_trial(plan, index)),
         "table": table.map(|item| item.name.to_sql()),
         "alias": outline.relations.first().map(|relation| &relation.alias),
-        "role": plan.policy_role.as_ref().map(describe_role),
+        "role": describe_role(plan),
         "key": key,
         "has_unknown_targets": !statement.iter_branches().all(Statement::has_key),
         "row_count": statement.row_count,

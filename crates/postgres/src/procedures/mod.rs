@@ -214,11 +214,9 @@ fn create_mutation_function(
         );
     }
     body += "BEGIN\n";
-    if let Some(role) = &plan.policy_role {
-        body += &format!(
-            "muster_role := muster.assume_role({});\n",
-            quote_literal(&describe_role(role).to_string())
-        );
+    if let Some(role) = describe_role(plan) {
+        body +=
+            &format!("muster_role := muster.assume_role({});\n", quote_literal(&role.to_string()));
     }
     for (statement, number) in plan.statements.iter().zip(1..) {
         let counting_sql = create_counting_sql(statement, &plan.parameters);

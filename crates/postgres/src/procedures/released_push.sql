@@ -21,6 +21,8 @@ DECLARE
         ) AS rules (prefixes, diagnosis), unnest(prefixes::text[]) AS prefix);
     exclusive_ids bigint[] := ARRAY(
         SELECT id FROM unnest(distinct_mutation_ids) AS id WHERE muster.get_state(id) -> 'is_exclusive' = 'true');
+    attachment_columns jsonb[] := ARRAY(
+        SELECT DISTINCT own::jsonb FROM muster.catalogs, json_array_elements(content::json -> 'attachment_columns') AS own);
     first_index integer := 1;
     last_index integer;
     outcome record;
@@ -31,6 +33,19 @@ BEGIN
     END IF;
     FOR push_index IN 1 .. cardinality(subjects) LOOP
         last_index := first_index + mutation_counts[push_index] - 1;
+        -- Only a newer node checks the right to an attachment. A hash can be in any argument, also with JSON's escapes.
+        IF attachment_columns <> '{}' AND EXISTS (
+            SELECT FROM generate_series(first_index, last_index) AS index JOIN muster.mutations AS own ON own.id = mutation_ids[index]
+            WHERE codes[index] IS NULL AND (
+                array_to_string(arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))], ' ') ~ 'blake3:|\\u00[3-7]'
+                OR EXISTS (SELECT FROM unnest(attachment_columns) AS attachment, jsonb_array_elements(own.statements) AS statement
+                           WHERE statement ->> 'table' = format('"%s"."%s"', replace(attachment #>> '{table,schema}', '"', '""'),
+                                                                replace(attachment #>> '{table,name}', '"', '""'))
+                             AND statement -> 'assigned' ? (attachment ->> 'name'))))
+        THEN
+            RAISE 'a write can name an attachment, and needs a node of a newer release'
+            USING ERRCODE = 'MU104', CONSTRAINT = 'muster_wait';
+        END IF;
         SELECT applied.* INTO outcome FROM (
             SELECT array_agg(index - first_index + 1), array_agg(stream_id), array_agg(sequence)
             FROM unnest(dependent_indexes, dependency_stream_ids, dependency_sequences) AS dependency (index, stream_id, sequence)

@@ -8,13 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{
-    AccessDeclarations, ExposedColumns, Predicate, Schema, find_undeclared_links,
-    find_unsafe_definitions, load_schema,
+    AccessDeclarations, CatalogSource, ExposedColumns, Predicate, Schema, find_undeclared_links,
+    find_unsafe_definitions, load_schema, recheck_access,
 };
 use muster_plan::{
     Catalog, DefinitionId, MutationPlan, Name, QualifiedName, QueryPlan, Statement, quote_literal,
 };
 use tokio_postgres::Client;
+use tokio_postgres::types::Json;
 
 use super::load_captures;
 use crate::error::Error;
@@ -24,6 +25,9 @@ const CHECK_VERSION: i32 = 2;
 /// The `recheck_version` of a definition that has [`CHECK_VERSION`], once its links are checked too.
 /// Running nodes of release 0.3.0 would check a definition again if it had another `check_version`.
 const LINK_CHECK_VERSION: i32 = 3;
+/// The `recheck_version` of a definition that has passed today's check with its annotations. One that fails keeps
+/// [`LINK_CHECK_VERSION`], with which the nodes of release 0.4.0 suspend it too.
+const SOURCE_CHECK_VERSION: i32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -43,6 +47,8 @@ pub struct DefinitionStates {
     rechecked_ids: BTreeSet<DefinitionId>,
     /// Those of which this load has checked only the links.
     relinked_ids: BTreeSet<DefinitionId>,
+    /// Those that this load has compiled again from their SQL.
+    recompiled_ids: BTreeSet<DefinitionId>,
     /// Those of the application that is being deployed.
     access: Option<AccessDeclarations>,
     /// The suspended mutations that a deployment of the same SQL does not resume.
@@ -99,9 +105,15 @@ impl DefinitionStates {
             if exists.get(0) { client.query(sql, &[]).await } else { Ok(Vec::new()) }
         };
         let mut states = Self { access, ..Self::default() };
-        let sql = "SELECT content FROM muster.catalogs
-            WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment";
-        for row in read_table("muster.catalogs", sql).await? {
+        let source_sql =
+            if states.access.is_some() { "to_jsonb(own) ->> 'source'" } else { "NULL" };
+        let sql = format!(
+            "SELECT content, CAST({source_sql} AS jsonb) FROM muster.catalogs AS own
+             WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment"
+        );
+        let (mut sources, mut recorded_suspensions) = (Vec::new(), BTreeMap::new());
+        for row in read_table("muster.catalogs", &sql).await? {
+            sources.push(row.try_get::<_, Option<Json<CatalogSource>>>(1)?.map(|json| json.0));
             let catalog = Catalog::from_json(row.get::<_, &str>(0).as_bytes());
             states
                 .catalogs
@@ -130,10 +142,12 @@ impl DefinitionStates {
             if states.access.is_none() {
                 let suspension = suspension.filter(|_| is_recorded && !is_retired);
                 states.suspensions.extend(suspension.map(|reason| (id, reason)));
-            } else if is_current && !is_retired && (!is_recorded || suspension.is_some()) {
-                states.relinked_ids.insert(id);
+            } else if is_current && !is_retired && recheck_version != Some(SOURCE_CHECK_VERSION) {
+                states.relinked_ids.extend((!is_recorded || suspension.is_some()).then_some(id));
+                recorded_suspensions.insert(id, suspension.filter(|_| is_recorded));
             }
         }
+        states.recompile_sources(client, sources, recorded_suspensions).await?;
         if !states.relinked_ids.is_empty() {
             let schema = states.load_declared_schema(client).await?;
             for catalog in &states.catalogs {
@@ -169,6 +183,38 @@ impl DefinitionStates {
         Ok(states)
     }
 
+    /// Checks the definitions that release 0.4.0 has deployed. `sources` has the SQL of each catalog that has kept
+    /// it, and `candidates` the recorded suspension of each definition that has not passed today's check.
+    async fn recompile_sources(
+        &mut self,
+        client: &Client,
+        sources: Vec<Option<CatalogSource>>,
+        mut candidates: BTreeMap<DefinitionId, Option<String>>,
+    ) -> Result<(), Error> {
+        let mut schema = None;
+        // The newest deployment of a definition has the annotations that count.
+        for (catalog, source) in self.catalogs.iter().zip(sources).rev() {
+            let Some(source) = source else { continue };
+            let own =
+                Vec::from_iter(list_ids(catalog).filter_map(|id| candidates.remove_entry(&id)));
+            if own.is_empty() {
+                continue;
+            }
+            let schema = match &mut schema {
+                Some(schema) => schema,
+                None => schema.insert(self.load_declared_schema(client).await?),
+            };
+            let mut verdicts = recheck_access(client, schema, catalog, source).await?;
+            for (id, recorded) in own {
+                self.relinked_ids.remove(&id);
+                self.recompiled_ids.extend(verdicts.contains_key(&id).then_some(id));
+                let suspension = verdicts.remove(&id).unwrap_or(recorded);
+                self.suspensions.extend(suspension.map(|reason| (id, reason)));
+            }
+        }
+        Ok(())
+    }
+
     async fn load_declared_schema(&self, client: &Client) -> Result<Schema, Error> {
         let access = self.access.clone().unwrap_or_default();
         Ok(Schema { access, ..load_schema(client).await? })
@@ -177,8 +223,13 @@ impl DefinitionStates {
     /// Records the results of this load's checks for [`Self::load_recorded`].
     pub(super) fn create_recheck_sql(&self) -> String {
         let format_upsert = |id: &DefinitionId| {
-            let version =
-                if self.relinked_ids.contains(id) { LINK_CHECK_VERSION } else { CHECK_VERSION };
+            let version = if self.rechecked_ids.contains(id) {
+                CHECK_VERSION
+            } else if self.recompiled_ids.contains(id) && !self.suspensions.contains_key(id) {
+                SOURCE_CHECK_VERSION
+            } else {
+                LINK_CHECK_VERSION
+            };
             format!(
                 "INSERT INTO muster.definitions (id, is_checked, recheck_version, suspension)\n\
                  VALUES (decode('{:016x}', 'hex'), false, {version}, {}) ON CONFLICT (id) DO UPDATE\n\
@@ -189,7 +240,11 @@ impl DefinitionStates {
                     .map_or("NULL".into(), |suspension| quote_literal(suspension))
             )
         };
-        self.rechecked_ids.union(&self.relinked_ids).map(format_upsert).collect()
+        self.rechecked_ids
+            .union(&self.relinked_ids)
+            .chain(&self.recompiled_ids)
+            .map(format_upsert)
+            .collect()
     }
 
     pub fn is_retired(&self, id: DefinitionId) -> bool {
@@ -226,11 +281,13 @@ impl DefinitionStates {
         self.iter_served_queries().flat_map(QueryPlan::iter_read_tables)
     }
 
-    /// The definitions that a deployment of `catalog` can be told to keep or to retire.
+    /// The definitions that a deployment of `catalog` can be told to keep or to retire. These include every old
+    /// version of `retired_names`.
     pub async fn list_outdated_definitions(
         &self,
         client: &Client,
         catalog: &Catalog,
+        retired_names: &[String],
     ) -> Result<Vec<OutdatedDefinition>, Error> {
         let mut exemptions = BTreeMap::new();
         if !self.suspensions.is_empty() {
@@ -238,8 +295,11 @@ impl DefinitionStates {
                 (self.load_declared_schema(client).await?, list_ids(catalog).collect());
             exemptions.extend(find_unsafe_definitions(&schema, catalog, &ids));
         }
-        let describe_suspension =
-            |id| self.suspensions.contains_key(&id).then_some("it is suspended");
+        let find_other_change = |id, name: &str| {
+            let is_named = retired_names.iter().any(|item| item == name);
+            (self.suspensions.contains_key(&id).then_some("it is suspended"))
+                .or(is_named.then_some("it changes"))
+        };
         let mut outdated = BTreeMap::new();
         for earlier in &self.catalogs {
             for old in &earlier.queries {
@@ -248,8 +308,9 @@ impl DefinitionStates {
                     let describe =
                         |plan| (Predicate::from_query(plan), ExposedColumns::from_query(plan));
                     let new = catalog.find_query(&old.name).map(|new| describe(new));
-                    let change = find_narrowing(describe(old), new).or(describe_suspension(old.id));
                     let name = old.get_definition_name();
+                    let change =
+                        find_narrowing(describe(old), new).or(find_other_change(old.id, name));
                     outdated.extend(change.map(|change| (old.id, (name, change, true))));
                 }
             }
@@ -262,7 +323,8 @@ impl DefinitionStates {
                 };
                 let new = catalog.find_mutation(&old.name);
                 let new = new.map(|new| describe(if is_unchanged(new) { old } else { new }));
-                let change = find_narrowing(describe(old), new).or(describe_suspension(old.id));
+                let change =
+                    find_narrowing(describe(old), new).or(find_other_change(old.id, &old.name));
                 outdated.extend(change.map(|change| (old.id, (&*old.name, change, false))));
             }
         }
@@ -334,11 +396,11 @@ pub(super) fn create_states_sql(
     decisions: &[(DefinitionId, Decision)],
 ) -> String {
     let checked = list_ids(catalog)
-        .map(|id| (id, format!("true, {CHECK_VERSION}, {LINK_CHECK_VERSION}, NULL")));
+        .map(|id| (id, format!("true, {CHECK_VERSION}, {SOURCE_CHECK_VERSION}, NULL")));
     let decided = decisions.iter().filter(|(id, _)| list_ids(catalog).all(|new| new != *id));
     let decided = decided.map(|&(id, decision)| match decision {
         Decision::Keep => (id, "false, NULL, NULL, 'keep'".to_owned()),
-        Decision::Resume => (id, format!("true, {CHECK_VERSION}, {LINK_CHECK_VERSION}, 'keep'")),
+        Decision::Resume => (id, format!("true, {CHECK_VERSION}, {SOURCE_CHECK_VERSION}, 'keep'")),
         Decision::Retire => (id, "false, NULL, NULL, 'retire'".to_owned()),
     });
     let format_row = |(id, values): (DefinitionId, String)| {

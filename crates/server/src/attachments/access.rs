@@ -62,7 +62,10 @@ pub(super) async fn is_hash_readable(
     for QueryReference { definition, arguments } in queries.iter().cloned() {
         let subscription =
             Subscription { id: 0, definition, arguments, digest: None, is_large_set: false };
-        let Ok(bound) = definitions.bind_subscription(&subscription, &token) else { continue };
+        let Ok(bound) = definitions.bind_subscription(&subscription, &node.config.auth, &token)
+        else {
+            continue;
+        };
         let fields = bound.plan.list_attachment_fields(&definitions.attachment_columns);
         if fields.is_empty() {
             continue;

@@ -344,7 +344,7 @@ impl Connection {
                 let message = format!("the device has {QUERY_COUNT_MAX} subscriptions");
                 Err(create_error(ErrorCode::LimitExceeded, message))
             } else {
-                definitions.bind_subscription(&subscription, &token)
+                definitions.bind_subscription(&subscription, &self.node.config.auth, &token)
             };
             drop(open);
             match result {
@@ -382,7 +382,7 @@ impl Connection {
         node.check_connection_access(&new, session.device_id)?;
         let is_equivalent = new.subject == old.subject
             && node.get_shard_key(&new)? == session.shard_key
-            && node.definitions.load().has_equal_claims(&old, &new);
+            && node.definitions.load().has_equal_claims(&node.config.auth, &old, &new);
         if !is_equivalent {
             return Err(create_error(ErrorCode::Unavailable, "the new token has other claims"));
         }

@@ -67,8 +67,9 @@ impl Node {
             self.transfers.save_transfers(previous).await;
         }
         let entry = lock(&self.transfers.0).remove(&(token.subject.clone(), device_id));
-        let entry =
-            entry.filter(|(_, (old, ..))| self.definitions.load().has_equal_claims(old, token));
+        let entry = entry.filter(|(_, (old, ..))| {
+            self.definitions.load().has_equal_claims(&self.config.auth, old, token)
+        });
         let Some((_, (_, mut transfers, saved_at))) = entry else { return Default::default() };
         if saved_at.elapsed() > WINDOW_AGE_MAX {
             transfers.reset_window();
