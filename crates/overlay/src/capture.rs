@@ -363,6 +363,7 @@ impl<'a> Capture<'a> {
                 )
                 .collect(),
             unix_ms: self.unix_ms,
+            late_images: Default::default(),
         })
     }
 }

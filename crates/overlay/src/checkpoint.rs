@@ -153,6 +153,12 @@ impl Overlay {
         self.log.revise_verdict(id);
     }
 
+    /// Declares that the rejection of mutation `id` does not suggest another writer's change, so that a query
+    /// which is behind it shows its confirmed rows again. Call it before a result reflects that rejection.
+    pub fn mark_conflict_free(&mut self, id: MutationId) {
+        self.log.conflict_free_ids.extend(self.log.contains(id).then_some(id));
+    }
+
     pub(crate) fn reject_mutations(&mut self, ids: &[MutationId]) {
         let ids: Vec<MutationId> =
             ids.iter().copied().filter(|&id| self.log.reject_mutation(id)).collect();

@@ -16,7 +16,14 @@ pub struct MutationImages {
     pub(crate) complete_lookups: Vec<CompleteLookup>,
     /// The device's clock, from which `now()` is predicted.
     pub(crate) unix_ms: Option<u64>,
+    /// They follow the other fields in the encoding, if there are any.
+    #[serde(skip)]
+    pub late_images: LateImages,
 }
+
+/// The rows that a statement has found after its mutation was made, each with the last verdict by then.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LateImages(pub(crate) Vec<(StoredImage, MutationId)>);
 
 /// A lookup for which the images have every match of the membership with `ordinal`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,8 +62,15 @@ fn decode_format_1(body: &[u8]) -> postcard::Result<MutationImages> {
         decided_id,
         rows: rows.into_iter().map(create_image).collect(),
         complete_lookups: fingerprints.into_iter().map(create_lookup).collect(),
-        unix_ms: None,
+        ..MutationImages::default()
     })
+}
+
+fn decode_format_2(body: &[u8]) -> postcard::Result<MutationImages> {
+    match postcard::take_from_bytes(body)? {
+        (images, []) => Ok(images),
+        (images, rest) => Ok(MutationImages { late_images: postcard::from_bytes(rest)?, ..images }),
+    }
 }
 
 impl MutationImages {
@@ -67,13 +81,17 @@ impl MutationImages {
 
     /// A versioned encoding for the store.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).expect("serializing to a Vec cannot fail")
+        let bytes = match self.late_images.0.is_empty() {
+            true => postcard::to_extend(self, vec![FORMAT_VERSION]),
+            false => postcard::to_extend(&(self, &self.late_images), vec![FORMAT_VERSION]),
+        };
+        bytes.expect("serializing to a Vec cannot fail")
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, OverlayError> {
         match bytes.split_first() {
             Some((&FORMAT_VERSION, body)) => {
-                postcard::from_bytes(body).map_err(|error| error.to_string())
+                decode_format_2(body).map_err(|error| error.to_string())
             }
             Some((1, body)) => decode_format_1(body).map_err(|error| error.to_string()),
             Some((version, _)) => {

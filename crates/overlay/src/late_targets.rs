@@ -6,14 +6,16 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use muster_plan::Action;
+use muster_plan::{Action, decode_row};
 
 use crate::compiled::CompiledQuery;
 use crate::entry::EntryPath;
+use crate::images::{LateImages, StoredImage};
 use crate::log::Log;
 use crate::members::{MemberChanges, Members};
 use crate::mutation::LoggedMutation;
-use crate::tables::{Datum, Image, Presence, RowId};
+use crate::tables::{ANY_ORDINAL, Datum, Image, Presence, RowId, encode_key};
+use crate::target_search::identify_unstored_search;
 use crate::{MutationId, Overlay};
 
 /// Each pass follows one more link of a chain of upserts that conflict with each other.
@@ -37,6 +39,34 @@ pub(crate) fn list_arriving_rows(
 }
 
 impl Overlay {
+    /// Returns all late images of each mutation that has got new ones. Its stored images need them, because a
+    /// row can leave every membership again. The targets that a large set had no space for are found at each opening.
+    pub fn take_late_images(&mut self) -> Vec<(MutationId, LateImages)> {
+        let ids = std::mem::take(&mut self.revised_ids).into_iter();
+        let export_images = |mutation: &Arc<LoggedMutation>| {
+            let is_unstored = |row: &RowId| {
+                let fingerprint = identify_unstored_search(self.tables.get_table_name(row.table));
+                mutation.complete_lookups.iter().any(|lookup| lookup.fingerprint == fingerprint)
+            };
+            let rows = mutation.late_rows.iter().filter(|(row, _)| !is_unstored(row));
+            let images = rows.filter_map(|(row, &decided_id)| {
+                let key = decode_row(&row.key).ok().filter(|key| encode_key(key) == row.key)?;
+                Some((StoredImage::new(&self.tables, row, key, &mutation.images[row]), decided_id))
+            });
+            (mutation.id, LateImages(images.collect()))
+        };
+        let images = ids.filter_map(|id| self.log.get_mutation(id)).map(export_images);
+        images.filter(|(_, images)| !images.0.is_empty()).collect()
+    }
+
+    /// The highest ordinal of a value in the late images of the log.
+    pub fn find_newest_late_ordinal(&self) -> u64 {
+        let images = (self.log.iter_after(0))
+            .flat_map(|mutation| mutation.late_rows.keys().map(|row| &mutation.images[row]));
+        let ordinals = images.flat_map(Image::iter_known).map(|(_, datum)| datum.ordinal);
+        ordinals.filter(|&ordinal| ordinal != ANY_ORDINAL).max().unwrap_or(0)
+    }
+
     /// The rows that decided mutations after `watermark` write, and that a later statement may target.
     /// While no open query was behind those mutations, that statement could not find their rows.
     pub(crate) fn list_decided_rows(&self, watermark: MutationId) -> Vec<RowId> {
@@ -103,6 +133,7 @@ impl Overlay {
                         .flat_map(|item| iter_changed_inserts(item, mutation)),
                 );
             }
+            self.revised_ids.extend(revised.iter().map(|mutation| mutation.id));
             self.log.replace_mutations(revised);
             let displays = self.queries.values_mut().filter_map(|query| query.display.as_mut());
             displays.for_each(|display| display.invalidate());

@@ -56,7 +56,7 @@ pub use derived::{DerivedQuery, DerivedResult};
 pub use display::undecided::UndecidedRows;
 #[cfg(feature = "test-faults")]
 pub use faults::Faults;
-pub use images::MutationImages;
+pub use images::{LateImages, MutationImages};
 pub use inheritance::InheritedRows;
 pub use input::*;
 pub use overlay::Overlay;

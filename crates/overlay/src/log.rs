@@ -26,6 +26,8 @@ const CACHED_REPLAY_COUNT_MAX: usize = 256;
 pub(crate) struct Log {
     mutations: BTreeMap<MutationId, Arc<LoggedMutation>>,
     rejected_ids: BTreeSet<MutationId>,
+    /// See [`crate::Overlay::mark_conflict_free`].
+    pub conflict_free_ids: BTreeSet<MutationId>,
     histories: HashMap<RowId, History>,
     /// The ordinal of each complete lookup, by its fingerprint and mutation.
     complete_lookups: BTreeMap<(u64, MutationId), u64>,
@@ -111,6 +113,16 @@ impl Log {
         self.visible_id.unwrap_or_else(|| self.mutations.last_key_value().map_or(0, |(&id, _)| id))
     }
 
+    pub fn is_undone(&self, id: MutationId) -> bool {
+        self.mutations.get(&id).is_some_and(|mutation| mutation.is_empty())
+    }
+
+    /// The last mutation after `id` that is not undone.
+    pub fn find_last_write_after(&self, id: MutationId) -> Option<MutationId> {
+        let ids = self.mutations.range(..=self.get_last_id()).rev().map(|(&id, _)| id);
+        ids.take_while(|&later_id| later_id > id).find(|&id| !self.is_undone(id))
+    }
+
     pub fn get_last_rejected_id(&self) -> MutationId {
         self.rejected_ids.last().copied().unwrap_or(0)
     }
@@ -183,10 +195,10 @@ impl Log {
 
     /// Replaces the mutations that have the ids of `revised`.
     pub fn replace_mutations(&mut self, revised: Vec<LoggedMutation>) {
-        let Self { mut mutations, rejected_ids, skips_rebase, change_count, .. } =
+        let Self { mut mutations, rejected_ids, conflict_free_ids, skips_rebase, change_count, .. } =
             std::mem::take(self);
-        (self.rejected_ids, self.skips_rebase, self.change_count) =
-            (rejected_ids, skips_rebase, change_count);
+        (self.rejected_ids, self.conflict_free_ids) = (rejected_ids, conflict_free_ids);
+        (self.skips_rebase, self.change_count) = (skips_rebase, change_count);
         mutations.extend(revised.into_iter().map(|mutation| (mutation.id, Arc::new(mutation))));
         mutations.into_values().for_each(|mutation| self.add_mutation(mutation));
     }
@@ -234,6 +246,7 @@ impl Log {
             for lookup in &mutation.complete_lookups {
                 self.complete_lookups.remove(&(lookup.fingerprint, mutation.id));
             }
+            self.conflict_free_ids.remove(&mutation.id);
             if self.rejected_ids.remove(&mutation.id) {
                 self.clear_derived_state();
             }

@@ -291,17 +291,24 @@ impl LoggedMutation {
         images: &MutationImages,
         tables: &mut Tables,
     ) -> Self {
+        let mut rows = HashMap::from_iter(images.rows.iter().map(|row| row.bind_image(tables)));
+        let mut late_rows = BTreeMap::new();
+        for (stored, decided_id) in &images.late_images.0 {
+            let (row, image) = stored.bind_image(tables);
+            late_rows.insert(row.clone(), *decided_id);
+            rows.insert(row, image);
+        }
         Self {
             id: mutation.id,
             decided_id: images.decided_id,
             images: HashMap::default(),
             complete_lookups: images.complete_lookups.clone(),
             writes: Writes::default(),
-            late_rows: BTreeMap::new(),
+            late_rows,
             plan,
             parameters: append_time(&mutation.parameters, images.unix_ms),
         }
-        .with_images(images.rows.iter().map(|row| row.bind_image(tables)).collect())
+        .with_images(rows)
     }
 
     pub fn with_images(&self, images: HashMap<RowId, Image>) -> Self {
@@ -326,6 +333,11 @@ impl LoggedMutation {
         late_rows.extend(images.keys().map(|row| (row.clone(), decided_id)));
         let images = self.images.clone().into_iter().chain(images).collect();
         Self { late_rows, ..self.with_images(images) }
+    }
+
+    /// Whether it has no statement, as the one that stands for an undone write.
+    pub fn is_empty(&self) -> bool {
+        self.plan.plan.statements.is_empty()
     }
 
     pub fn has_conflict_clause(&self) -> bool {

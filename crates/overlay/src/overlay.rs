@@ -1,7 +1,7 @@
 //! The entry point: queries, mutations and results.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -35,7 +35,7 @@ use crate::{
 /// - Opening: `add_mutation` for the log, then `add_query`, `set_membership` and `set_retained_rows`.
 /// - A write: `prepare_mutation`, store it with the images, `add_mutation`.
 /// - A checkpoint: `list_held_queries`, `prepare_checkpoint`, `apply_checkpoint`, store it, `prune_log`.
-/// - After any of them: store `take_changed_retained_rows`, then read the results.
+/// - After any of them: store `take_changed_retained_rows` and `take_late_images`, then read the results.
 #[derive(Default)]
 pub struct Overlay {
     /// Each result that an unpredicted write concerns, and its copy that awaits confirmation.
@@ -52,6 +52,8 @@ pub struct Overlay {
     unix_ms: Option<u64>,
     /// What `take_changed_results` last returned for each query.
     published_results: HashMap<QueryId, Arc<QueryResult>>,
+    /// The mutations whose late images differ from what `take_late_images` last returned.
+    pub(crate) revised_ids: BTreeSet<MutationId>,
     mutation_plans: HashMap<DefinitionId, Arc<BoundMutation>>,
     pub(crate) tables: Tables,
     decode_shared_row: Option<crate::SharedRowDecoder>,

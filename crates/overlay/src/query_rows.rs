@@ -85,11 +85,13 @@ impl<'a> QueryRows<'a> {
         state
     }
 
-    /// Returns the last rejected mutation after the watermark that updated or deleted `row`.
+    /// Returns the last rejected mutation after the watermark that updated or deleted `row`, and whose
+    /// rejection suggests that another writer has changed it.
     pub fn find_dispute(&self, row: &RowId) -> Option<MutationId> {
         let mut rollbacks = self.log.iter_rollbacks(row, &self.range);
         let dispute = rollbacks.find(|mutation| {
-            mutation.writes.iter_row(row).any(|write| write.action != Action::Insert)
+            !self.log.conflict_free_ids.contains(&mutation.id)
+                && mutation.writes.iter_row(row).any(|write| write.action != Action::Insert)
         });
         dispute.map(|mutation| mutation.id)
     }

@@ -60,8 +60,11 @@ impl DerivedResult {
         parent_id: QueryId,
         shown: ShownWrites,
     ) -> Self {
+        // The replay has only the written rows of a large set, so it cannot tell which are beyond the LIMIT.
+        let is_partial = overlay.get_members(parent_id).is_some_and(|members| members.is_partial);
+        let overflow = is_partial.then(|| self.list_stored_overflow(&overlay.log));
         match self.encode_rows_at(overlay, parent_id, shown) {
-            Some(rows) => Self::new(self.query, &rows),
+            Some(rows) => Self::new(self.query, &rows).with_overflow(overflow.unwrap_or_default()),
             None => self,
         }
     }

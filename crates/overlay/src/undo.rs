@@ -7,7 +7,8 @@ use crate::{Mutation, MutationImages, Overlay};
 
 impl Overlay {
     /// Puts `empty`, which has no statement, in the place of the mutation with its id. No later mutation may have
-    /// a statement. Each result is then decided again, as it is when its query opens.
+    /// a statement. Each result is then decided again, as it is when its query opens,
+    /// from the retained rows that it had before that mutation.
     pub fn undo_mutation(&mut self, empty: Mutation) {
         let Some(decided_id) = self.log.get_mutation(empty.id).map(|mutation| mutation.decided_id)
         else {

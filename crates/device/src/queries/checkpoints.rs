@@ -267,7 +267,7 @@ impl Queries {
         query_ids.retain(|id| self.by_id.get(id).is_some_and(has_base));
         self.remove_incomplete_parts(&mut query_ids);
         let held_ids = match is_replay {
-            true => Vec::new(),
+            true => self.hold_queries(query_ids.iter().copied()),
             false => self.remove_held_queries(&mut query_ids, (position, watermark), &rejected_ids),
         };
         let mut set_ids = Vec::new();

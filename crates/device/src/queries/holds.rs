@@ -40,7 +40,12 @@ impl Queries {
             query_ids.retain(|id| !held_ids.contains(id));
             self.remove_incomplete_parts(query_ids);
         }
-        let held_ids = Vec::from_iter(named_ids.difference(query_ids).copied());
+        self.hold_queries(named_ids.difference(query_ids).copied())
+    }
+
+    /// Makes `stale` the queries that a checkpoint has named and does not advance, and returns them.
+    pub(super) fn hold_queries(&mut self, ids: impl Iterator<Item = QueryId>) -> Vec<QueryId> {
+        let held_ids = Vec::from_iter(ids);
         for &id in &held_ids {
             let query = self.get_query(id);
             (query.is_current, query.error) = (false, None);

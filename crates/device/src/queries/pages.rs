@@ -1,8 +1,6 @@
 //! Lets the pages of a composed query share their parts, so that a longer page opens offline.
 
-use std::sync::Arc;
-
-use muster_plan::{Expr, parse_arguments};
+use muster_plan::{Expr, Name, parse_arguments};
 
 use super::Queries;
 use crate::definition::{Definition, Input};
@@ -10,7 +8,8 @@ use crate::{Error, JsonObject};
 
 impl Queries {
     /// The inputs of `definition`. If its parts are open or stored with arguments that differ only
-    /// in values that no part reads, such as the LIMIT, they have those arguments.
+    /// in values that no part reads, such as the LIMIT, they have those arguments. Without a connection, a
+    /// part with more rows stands in for one that the device lacks.
     pub(super) fn list_shared_inputs(
         &self,
         definition: &Definition,
@@ -34,15 +33,22 @@ impl Queries {
         };
         let read_values = list_read_values(part_arguments);
         // The other parts are keyed by the same arguments, so all of them have one position.
-        let find_inputs = |key: &String| {
+        let find_inputs = |name: &Name, key: &String| {
             let (_, other): (String, JsonObject) = serde_json::from_str(key).ok()?;
             (list_read_values(&other) == read_values).then_some(())?;
             let mut arguments = arguments.clone();
             arguments.extend(other);
             let others = definition.list_inputs(&arguments).ok()?;
-            let has_same_plan = |(item, other): (&Input, &Input)| Arc::ptr_eq(&item.0, &other.0);
-            inputs.iter().zip(&others).all(has_same_plan).then_some(others)
+            let has_enough_rows = |(item, other): (&Input, &Input)| {
+                other.0.limit.unwrap_or(u32::MAX) >= item.0.limit.unwrap_or(u32::MAX)
+            };
+            (others[index].0.name == *name && inputs.iter().zip(&others).all(has_enough_rows))
+                .then_some(others)
         };
-        Ok(self.list_known_keys(&part.name).iter().find_map(find_inputs).unwrap_or(inputs))
+        let names = plan.parts[index].queries.iter().map(|(name, _)| name);
+        let shared = (names.skip_while(|name| **name != part.name))
+            .take_while(|name| **name == part.name || self.connection.is_none())
+            .find_map(|name| self.list_known_keys(name).iter().find_map(|key| find_inputs(name, key)));
+        Ok(shared.unwrap_or(inputs))
     }
 }

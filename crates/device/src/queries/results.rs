@@ -173,7 +173,9 @@ impl Queries {
                 });
             }
         }
-        if let Err(error) = self.save_retained_rows(log).and_then(|()| self.save_open_queries(log))
+        let saved = log.queue.save_late_images(self.overlay.take_late_images());
+        if let Err(error) =
+            self.save_retained_rows(log).and_then(|()| self.save_open_queries(log)).and(saved)
         {
             self.effects.push_back(Effect::Error(error.to_string()));
         }

@@ -14,6 +14,7 @@ use crate::binding::Binding;
 use crate::definition::{Compatibility, Definition};
 use crate::derived::Derived;
 use crate::query::{Composed, Query};
+use crate::store::format_retired_key;
 use crate::write_log::WriteLog;
 use crate::{Error, QueryId};
 
@@ -261,7 +262,23 @@ impl Queries {
             self.store.delete_earlier_rows(&query.key, query.get_record_id())?;
         }
         self.store.save_shown_definition(&query.key, query.definition_id)?;
+        self.delete_retired_parent(id)?;
         self.store.finish_batch()
+    }
+
+    /// After a catalog's rollback, the store can have older rows of the parent that the derived query `id` shows.
+    /// They must not stand in for that parent when the catalog changes again.
+    fn delete_retired_parent(&mut self, id: QueryId) -> Result<(), Error> {
+        let Some(derived) = &self.by_id[&id].derived else { return Ok(()) };
+        let Some(parent_plan_id) = derived.binding.plan.parent else { return Ok(()) };
+        let key = format_retired_key(&self.by_id[&derived.parent_id].key, parent_plan_id);
+        if self.ids_by_key.contains_key(&key) {
+            return Ok(());
+        }
+        if self.closed_memberships.contains_key(&key) {
+            self.reset_evidence();
+        }
+        self.store.delete_retired_query(&key)
     }
 
     /// Whether the earlier version `id` has the memberships that it was defined for.

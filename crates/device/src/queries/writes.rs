@@ -12,7 +12,7 @@ use muster_protocol::Rejection;
 use super::Queries;
 use crate::binding::Binding;
 use crate::sets::{SetError, ShownSet};
-use crate::store::ConfirmedStore;
+use crate::store::{ConfirmedStore, is_conflict_free};
 use crate::write_log::WriteLog;
 use crate::{Error, MutationId, QueryId, RejectionReport};
 
@@ -185,7 +185,11 @@ impl Queries {
         for mut stored in log.queue.load_mutations(start + 1..=last_id)? {
             stored.images.limit_decided_id(stored.base_id);
             self.record_written_tables(&stored.mutation);
+            let id = stored.mutation.id;
             self.overlay.add_mutation(stored.mutation, &stored.images, stored.is_rejected);
+            if stored.is_conflict_free {
+                self.overlay.mark_conflict_free(id);
+            }
         }
         self.log_start = start;
         let loaded =
@@ -211,6 +215,9 @@ impl Queries {
         let reports = log.save_verdicts(watermark, rejections, self.now.unix_ms)?;
         if let Some(id) = reports.iter().map(|report| report.mutation_id).find(is_replayed) {
             self.overlay.revise_verdict(id);
+        }
+        for report in reports.iter().filter(|report| is_conflict_free(&report.code)) {
+            self.overlay.mark_conflict_free(report.mutation_id);
         }
         Ok(reports)
     }

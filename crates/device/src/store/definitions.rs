@@ -128,6 +128,18 @@ impl ConfirmedStore {
         self.execute_in_batch(sql, (key, own_id)).map(drop)
     }
 
+    /// Deletes the record that [`retire_query`] has kept under `retired_key`. It is a part of the batch.
+    pub fn delete_retired_query(&mut self, retired_key: &str) -> Result<(), Error> {
+        let mut statement = self.connection.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
+        let id = statement.query_row([retired_key], |row| row.get(0)).optional()?;
+        drop(statement);
+        let Some(id) = id else { return Ok(()) };
+        (self.last_group, self.has_unused_space, self.has_unused_segments) = (None, true, true);
+        delete_query(self.get_batch()?, id)?;
+        self.execute_in_batch("DELETE FROM sets WHERE key = ?", [retired_key])?;
+        delete_unused_checkpoints(&self.connection)
+    }
+
     /// Deletes the earlier definitions that no query would show. `plan_ids` are the catalog's.
     pub fn expire_definitions(&mut self, plan_ids: &[DefinitionId]) -> Result<(), Error> {
         self.connection.execute(
@@ -143,6 +155,11 @@ impl ConfirmedStore {
         )?;
         Ok(())
     }
+}
+
+/// The key under which [`retire_query`] keeps the rows that the query `key` had with this plan.
+pub(crate) fn format_retired_key(key: &str, plan_id: DefinitionId) -> String {
+    format!("{key}{:016X}", u64::from_be_bytes(plan_id.0))
 }
 
 /// Frees the key of record `id` for another plan. Its rows stay under another key, as a closed query

@@ -13,6 +13,7 @@ mod entries;
 mod erasure;
 mod eviction;
 mod files;
+mod late_images;
 mod manifests;
 mod parity;
 mod queue;
@@ -46,7 +47,8 @@ use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 pub(crate) use sets::{PageData, PageEdit, SetId, SetRecord};
 pub(crate) use shown_positions::ShownState;
 pub(crate) use undone_writes::{UNDONE_PLAN_ID, create_undone_mutation};
-pub(crate) use verdicts::{VerdictRecords, Verdicts};
+pub(crate) use definitions::format_retired_key;
+pub(crate) use verdicts::{VerdictRecords, Verdicts, is_conflict_free};
 
 use crate::Error;
 

@@ -117,6 +117,8 @@ pub(crate) struct StoredMutation {
     pub mutation: Mutation,
     pub images: MutationImages,
     pub is_rejected: bool,
+    /// See [`super::is_conflict_free`].
+    pub is_conflict_free: bool,
     /// The stored parameters do not have their checksum, so `mutation` has only unknown ones.
     pub is_damaged: bool,
     /// No verdict up to this mutation has changed since the images were taken.
@@ -437,7 +439,8 @@ pub(super) fn read_mutations(
             .and_then(|bytes| MutationImages::from_bytes(bytes).ok())
             .unwrap_or_else(|| MutationImages::create_empty(base_id));
         let mutation = Mutation { id, plan, parameters };
-        Ok(StoredMutation { mutation, images, is_rejected, is_damaged, base_id })
+        let is_conflict_free = row.get::<_, i64>(6)? == i64::from(super::verdicts::CONFLICT_FREE);
+        Ok(StoredMutation { mutation, images, is_rejected, is_conflict_free, is_damaged, base_id })
     })?;
     mutations.collect()
 }

@@ -24,6 +24,17 @@ pub(super) const MIGRATION: &str = "
 /// has no room for the copy.
 const COPIED_ARGUMENTS_SIZE_MAX: usize = 512;
 
+/// The `is_rejected` of a mutation whose rejection [`is_conflict_free`].
+pub(super) const CONFLICT_FREE: u8 = 2;
+
+/// Whether a rejection with `code` is about the write's own values, or has ended its wait. Any other one suggests
+/// that another writer has changed its row.
+pub(crate) fn is_conflict_free(code: &str) -> bool {
+    let has_class = |class| code.len() == 5 && code.starts_with(class);
+    ["22", "23", "44", "54"].into_iter().any(has_class)
+        || ["discarded", "rejected_by_operator", "damaged"].contains(&code)
+}
+
 /// Invariant: `verified_id <= decided_id`, with equality except in a replay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Verdicts {
@@ -81,8 +92,8 @@ impl Queue {
             let RejectionReport { mutation_id, stream_id, sequence, name, arguments, code, reason } =
                 report;
             execute(
-                "UPDATE mutations SET is_rejected = 1, is_withdrawable = 1 WHERE id = ?",
-                params![mutation_id],
+                "UPDATE mutations SET is_rejected = ?, is_withdrawable = 1 WHERE id = ?",
+                params![if is_conflict_free(code) { CONFLICT_FREE } else { 1 }, mutation_id],
             )?;
             let arguments = Some(encode_json(arguments))
                 .filter(|item| item.len() <= COPIED_ARGUMENTS_SIZE_MAX)

@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use muster_plan::{Collation, ComposedQuery, EvaluationError, QueryPlan, SortKey, Type, Value};
+use muster_plan::{BlockInput, Collation, ComposedQuery, EvaluationError, QueryPlan, SortKey, Type, Value};
 
 use self::blocks::{BlockState, Update};
 use self::changes::{Changes, Counter};
@@ -178,10 +178,18 @@ impl Composition {
             self.visibility.shown_hashes = needs_hashes.then(|| hashes.collect());
         }
         let has_flag = |flag: fn(&QueryResult) -> bool| parts.iter().any(|part| flag(part.result));
+        let is_complete = !has_flag(|result| !result.is_complete);
+        // The query's own LIMIT is passed on to its parts and branches. Any other LIMIT of theirs does not count.
+        let is_limit_shared = query.block.grouping.is_none()
+            && match (&query.block.limit, query.block.get_row_range(parameters)) {
+                (Some(_), Ok(range)) => self.rows.len() >= range.len() || !is_complete,
+                _ => !matches!(query.block.input, BlockInput::Union(_)),
+            };
+        let has_more_input = self.block.has_more_rows() || has_flag(|result| result.has_more_rows);
         let result = QueryResult {
             rows: std::mem::take(&mut self.rows),
-            is_complete: !has_flag(|result| !result.is_complete),
-            has_more_rows: self.block.has_more_rows() || has_flag(|result| result.has_more_rows),
+            is_complete,
+            has_more_rows: self.block.pages.has_more_rows || is_limit_shared && has_more_input,
             is_awaiting_confirmation: update.is_uncertain
                 || self.partial_rows.is_positive()
                 || has_flag(|result| result.is_awaiting_confirmation),

@@ -116,12 +116,14 @@ impl Decider<'_> {
         let parent_member = self.parent.members.get_row(&root.key);
         let member = parent_member.and_then(|member| self.query.project_row(member));
         let is_parent_undecided = self.overlay.is_root_undecided(self.parent_id, &root.key);
-        // A row that the parent only retains may stay here too, but it cannot enter.
         let parent_display = self.overlay.queries[&self.parent_id].display.as_ref();
         let is_stored_by_parent = parent_member.is_none()
             && parent_display.is_some_and(|display| display.is_retained(&root.key));
         let is_parent_retained = is_parent_undecided && is_stored_by_parent;
-        let truth = if truth == Truth::True && is_parent_retained { Truth::Unknown } else { truth };
+        // A row that the parent only retains is shown if it passes the filter, whenever this query was opened.
+        let is_retained_match = truth == Truth::True && is_parent_retained;
+        let truth = if is_retained_match { Truth::Unknown } else { truth };
+        let previous = Previous { was_shown: previous.was_shown || is_retained_match, ..previous };
         entry.was_member = member.is_some() || previous.was_shown && previous.was_member;
         let mut is_shown = match truth {
             Truth::True => true,

@@ -1,6 +1,6 @@
 //! The result of a derived query, maintained from the differences of its parent's result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -11,6 +11,7 @@ use super::decision::{Decider, Entry, Previous, Proof, get_root_id};
 use super::evidence::compose_query;
 use super::{DerivedQuery, RowError};
 use crate::compiled::CompiledQuery;
+use crate::display::revisions::{Overflow, Revisions};
 use crate::display::{Window, WindowRows, can_displace_rows};
 use crate::groups::Groups;
 use crate::log::Log;
@@ -38,6 +39,7 @@ pub struct DerivedResult {
     window: Option<Window>,
     /// What the first result starts from.
     stored_rows: StoredRows,
+    revisions: StoredRevisions,
     is_history_changed: bool,
     last: Option<Evaluation>,
 }
@@ -60,19 +62,23 @@ struct StoredRows {
     /// The key of each retained row, with the last mutation that wrote it and `Entry::was_member`.
     retained: BTreeMap<Vec<u8>, (MutationId, bool)>,
     /// The key of each row that is shown beyond the LIMIT.
-    overflow: BTreeSet<Vec<u8>>,
+    overflow: Overflow,
+}
+
+/// What the undecided writes have replaced in [`StoredRows::retained`] and [`StoredRows::overflow`]. It follows
+/// those in the encoding, unless it is empty.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct StoredRevisions {
+    retained: Revisions<(MutationId, bool)>,
+    overflow: Revisions<bool>,
 }
 
 impl DerivedResult {
     /// `retained_rows` is what `take_changed_retained_rows` last returned, or empty.
     pub fn new(query: DerivedQuery, retained_rows: &[u8]) -> Self {
         // Without them the result still has every row that is known to match.
-        let mut stored_rows: StoredRows = postcard::from_bytes(retained_rows).unwrap_or_default();
-        let mut window =
-            query.plan.limit.map(|limit| Window::new(limit as usize, RowList::default()));
-        for key in std::mem::take(&mut stored_rows.overflow) {
-            window.iter_mut().for_each(|item| item.add_overflow(Key::from_slice(&key)));
-        }
+        let (stored_rows, rest) = postcard::take_from_bytes(retained_rows).unwrap_or_default();
+        let window = query.plan.limit.map(|limit| Window::new(limit as usize, RowList::default()));
         Self {
             query,
             composed: None,
@@ -86,6 +92,7 @@ impl DerivedResult {
             groups: Groups::default(),
             window,
             stored_rows,
+            revisions: postcard::from_bytes(rest).unwrap_or_default(),
             is_history_changed: true,
             last: None,
         }
@@ -121,6 +128,12 @@ impl DerivedResult {
         let (overlay, log) = (&*overlay, &overlay.log);
         let memberships = overlay.list_memberships();
         let parent_rows = QueryRows::new(overlay.get_members(parent_id)?, log, &memberships);
+        if self.last.is_none() {
+            self.restore_revisions(log);
+        }
+        let shown_id = self.last.as_ref().map(|last| last.shown_id.max(overlay.get_decided_id()));
+        let write_id = shown_id.and_then(|id| log.find_last_write_after(id));
+        let former_overflow = write_id.map(|id| (id, self.list_overflow()));
         let mut changed_rows = self.list_changed_rows(overlay, parent_id, &parent, has_newer_data);
         for key in rewritten_keys {
             changed_rows
@@ -142,11 +155,28 @@ impl DerivedResult {
             let previous = self.find_previous(&key, parent_row.as_deref(), &parent_rows);
             let was_shown = previous.was_shown;
             let entry = parent_row.and_then(|row| decider.decide_row(&row, previous));
+            let is_released = previous.entry.is_some_and(|entry| entry.is_retained)
+                && entry.as_ref().is_none_or(|entry| !entry.is_retained);
+            if let Some((id, old)) = write_id.zip(previous.entry).filter(|_| is_released && was_shown) {
+                let write_ids = old.root.iter().flat_map(|root| log.get_write_ids(root, 0)).copied();
+                let last_id = write_ids.filter(|&id| id <= previous.shown_id).max();
+                let state = (last_id.unwrap_or(0), old.was_member);
+                self.revisions.retained.add_state(&key, id, state);
+            }
             self.replace_entry(key, was_shown, entry);
         }
         self.stored_rows = StoredRows::default();
 
         let mut result = self.compute_rows(&parent, &parent_rows, has_advanced);
+        if let Some((id, former_overflow)) = former_overflow {
+            let overflow = self.list_overflow();
+            self.revisions.overflow.add_difference(id, &former_overflow, &overflow);
+        }
+        if has_advanced {
+            let decided_id = overlay.get_decided_id();
+            self.is_history_changed |= self.revisions.retained.remove_decided(decided_id)
+                | self.revisions.overflow.remove_decided(decided_id);
+        }
         result.is_complete &= self.query.ranks.is_complete();
         let result = result.share_with(self.last.as_ref().map(|last| &last.result));
         self.last = Some(Evaluation {
@@ -159,6 +189,30 @@ impl DerivedResult {
             has_newer_data,
         });
         Some(result)
+    }
+
+    /// Makes the first result start from the stored rows as they were before the undone writes.
+    fn restore_revisions(&mut self, log: &Log) {
+        self.stored_rows.retained.extend(self.revisions.retained.take_undone(log));
+        self.revisions.overflow.restore_overflow(log, &mut self.stored_rows.overflow);
+        for key in &self.stored_rows.overflow {
+            self.window.iter_mut().for_each(|window| window.add_overflow(Key::from_slice(key)));
+        }
+    }
+
+    fn list_overflow(&self) -> Overflow {
+        self.window.iter().flat_map(Window::iter_overflow).map(|key| key.to_vec()).collect()
+    }
+
+    /// The keys that the first result shows beyond the LIMIT.
+    pub(crate) fn list_stored_overflow(&mut self, log: &Log) -> Overflow {
+        self.restore_revisions(log);
+        self.stored_rows.overflow.clone()
+    }
+
+    pub(crate) fn with_overflow(mut self, overflow: Overflow) -> Self {
+        self.stored_rows.overflow.extend(overflow);
+        self
     }
 
     /// An error that PostgreSQL would raise in place of the last result.
@@ -402,18 +456,18 @@ impl DerivedResult {
             let root = root.as_ref().filter(|_| self.window.is_none() || self.is_shown(key));
             Some((key.to_vec(), (get_last_write_id(&overlay.log, root?), *was_member)))
         };
-        let overflow = self.window.iter().flat_map(Window::iter_overflow);
         let rows = StoredRows {
             rejected_id: overlay.log.get_last_rejected_id(),
             retained: keys.filter_map(encode_row).collect(),
-            overflow: overflow.map(|key| key.to_vec()).collect(),
+            overflow: self.list_overflow(),
         };
-        match rows.retained.is_empty() && rows.overflow.is_empty() {
-            true => Vec::new(),
-            false => {
-                postcard::to_extend(&rows, Vec::new()).expect("serializing to a Vec cannot fail")
-            }
+        let has_revisions = !self.revisions.retained.is_empty() || !self.revisions.overflow.is_empty();
+        match has_revisions {
+            true => postcard::to_extend(&(rows, &self.revisions), Vec::new()),
+            false if rows.retained.is_empty() && rows.overflow.is_empty() => Ok(Vec::new()),
+            false => postcard::to_extend(&rows, Vec::new()),
         }
+        .expect("serializing to a Vec cannot fail")
     }
 }
 

@@ -7,6 +7,7 @@ mod entry;
 mod identities;
 mod retained;
 mod retention;
+pub(crate) mod revisions;
 mod transition;
 pub(crate) mod undecided;
 mod unhashed;
@@ -26,6 +27,7 @@ use self::decision::{Decider, Previous};
 pub(crate) use self::entry::PendingEntry;
 use self::identities::Identities;
 pub(crate) use self::retained::RetainedRows;
+use self::revisions::{Revisions, RootState};
 pub(crate) use self::transition::Transition;
 use self::unhashed::Unhashed;
 use self::unknown_targets::WritesWithUnknownTargets;
@@ -40,7 +42,7 @@ use crate::proof::{RecentChanges, Snapshot};
 use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::tables::{Key, RowId, TableId};
-use crate::{MutationId, QueryResult, Row, RowList};
+use crate::{MutationId, Progress, QueryResult, Row, RowList};
 
 /// Everything outside one query that its result depends on.
 pub(crate) struct Environment<'a> {
@@ -104,13 +106,15 @@ pub(crate) struct Display {
     /// spare rows that a pending row can precede. A reopened query may have other such memberships, and
     /// cannot derive that these rows were shown.
     moved_up_keys: Vec<Key>,
+    root_revisions: Revisions<RootState>,
+    overflow_revisions: Revisions<bool>,
     changes: Changes,
     result: Option<Arc<QueryResult>>,
     /// The last mutation, and the environment's version, when `result` was computed.
     shown_id: MutationId,
     evidence_version: Cell<u64>,
-    /// The ordinal of the membership that `result` was computed from.
-    shown_ordinal: u64,
+    /// That of the membership that `result` was computed from.
+    shown_progress: Progress,
     /// The hash of the evidence when the entries that depend on it were last decided.
     evidence_hash: u64,
     /// Counts the changes of the tables that joins and subqueries read.
@@ -152,13 +156,15 @@ impl Display {
             window: plan.limit.map(|limit| Window::new(limit as usize, rows.clone())),
             unranked_roots: BTreeSet::new(),
             moved_up_keys: Vec::new(),
+            root_revisions: Revisions::default(),
+            overflow_revisions: Revisions::default(),
             rows,
             groups,
             changes: Changes { is_total: true, ..Changes::default() },
             result: None,
             shown_id: log.get_last_id(),
             evidence_version: Cell::new(0),
-            shown_ordinal: members.progress.ordinal,
+            shown_progress: members.progress,
             evidence_hash: 0,
             link_version: 0,
             has_new_linked_write: false,
@@ -253,6 +259,12 @@ impl Display {
         let rows = QueryRows::new(members, environment.log, environment.memberships);
         let mut changes = std::mem::take(&mut self.changes);
         self.add_dependent_roots(&rows, environment, &mut changes);
+        if members.progress.watermark != self.shown_progress.watermark {
+            self.is_history_changed |= self.root_revisions.remove_decided(environment.decided_id)
+                | self.overflow_revisions.remove_decided(environment.decided_id);
+        }
+        let write_id = rows.log.find_last_write_after(self.shown_id.max(environment.decided_id));
+        let former_overflow = write_id.map(|id| (id, self.list_overflow()));
 
         let own_membership = [members];
         let own_snapshot = Snapshot::new(&rows, &own_membership, false);
@@ -322,13 +334,14 @@ impl Display {
             resumed_id: changes.resumed_id,
         };
         let had_removal = self.unknown_target_writes.may_remove_rows();
-        self.unknown_target_writes.update(
+        let named_keys = self.unknown_target_writes.update(
             &rows,
-            unhashed_rows.as_ref(),
+            unhashed_rows.as_ref().map(|rows| (rows, decider.get_retention_snapshot())),
             decider.get_current_snapshot(),
             &changes.rows,
             changes.is_total,
         );
+        changes.roots.extend(named_keys.into_iter().filter(|_| self.window.is_some()));
         let has_hashed_write = self.query.is_hashed_table_written(rows.log, rows.range.watermark);
         self.has_hashed_write = has_hashed_write;
         decider.has_hashed_removal =
@@ -369,7 +382,7 @@ impl Display {
         let is_write_step = self.result.is_some()
             && rows.log.get_last_id() > self.shown_id
             && self.query.is_written(rows.log, self.shown_id)
-            && members.progress.ordinal == self.shown_ordinal
+            && members.progress.ordinal == self.shown_progress.ordinal
             && rollbacks.mutations.is_empty();
         let has_advanced =
             self.evidence_version.get() != environment.evidence_version && !is_write_step;
@@ -397,7 +410,10 @@ impl Display {
             let (member, recent) =
                 (members.get_row(key), RecentChanges { shown_id: 0, rollbacks: &rollbacks });
             let previous = Previous { entry: None, member, row: None, recent, ordinal: 0 };
-            let entry = decider.decide_root(key, &previous);
+            let entry = self.decide_root(&decider, key, &previous);
+            let recent = RecentChanges { shown_id: self.shown_id, ..recent };
+            let previous = Previous { entry: self.entries.get(key), recent, ..previous };
+            self.add_revision(key, self.create_revision(&decider, key, &previous, entry.as_ref()));
             self.replace_entry(key, member, member, false, entry);
         }
         if !cut_roots.is_empty() {
@@ -413,8 +429,8 @@ impl Display {
             self.history_roots.iter().map(|key| &self.entries[key]).any(|entry| {
                 entry.is_disproved || self.window.is_some() && entry.history.is_some()
             });
-        (self.shown_id, self.shown_ordinal) =
-            (environment.log.get_last_id(), members.progress.ordinal);
+        former_overflow.iter().for_each(|(id, keys)| self.record_overflow(*id, keys));
+        (self.shown_id, self.shown_progress) = (environment.log.get_last_id(), members.progress);
         self.evidence_version.set(environment.evidence_version);
         let result = result.share_with(changes.published_result.as_ref().or(self.result.as_ref()));
         self.result.insert(result).clone()
@@ -464,15 +480,29 @@ impl Display {
             shown_id: history.map_or(self.shown_id, |history| history.shown_id),
             rollbacks,
         };
-        let (row, ordinal) = (self.find_shown_row(entry, member), self.shown_ordinal);
+        let (row, ordinal) = (self.find_shown_row(entry, member), self.shown_progress.ordinal);
         let previous = Previous { entry, member, row, recent, ordinal };
         let is_written = self.query.is_written(log, range.watermark);
-        let entry = is_written.then(|| decider.decide_root(key, &previous)).flatten();
+        let entry = is_written.then(|| self.decide_root(decider, key, &previous)).flatten();
         let was_shown = previous.row.is_some();
+        self.add_revision(key, self.create_revision(decider, key, &previous, entry.as_ref()));
         self.has_lost_row |= was_shown
             && members.get_row(key).is_none()
             && entry.as_ref().is_none_or(|entry| entry.row.is_none());
         self.replace_entry(key, member, members.get_row(key), was_shown, entry);
+    }
+
+    fn decide_root<'a>(
+        &self,
+        decider: &Decider<'a>,
+        key: &'a Key,
+        previous: &Previous<'a>,
+    ) -> Option<PendingEntry> {
+        let entry = decider.decide_root(key, previous);
+        match self.window.is_some() && self.unknown_target_writes.may_remove_root(key) {
+            true => decider.require_hashed_proof(key, entry),
+            false => entry,
+        }
     }
 
     /// Returns the row that the last result had for a root with this entry and member.
@@ -587,7 +617,7 @@ impl Display {
         } else if let Some(window) = &mut self.window {
             let advanced_from =
                 self.result.as_ref().filter(|_| has_advanced).map(|result| &result.rows);
-            let may_remove_rows = self.unknown_target_writes.may_remove_rows();
+            let may_remove_rows = self.unknown_target_writes.may_remove_unnamed_rows();
             let table = self.query.sources[0].table.id;
             let window_rows = WindowRows {
                 plan,

@@ -7,6 +7,7 @@ use muster_plan::{DefinitionId, Expr, QueryPlan, Truth, Value, strip_ranks};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{History, Retention, ValueOrdinals};
+use super::revisions::{Overflow, Revisions, RootState};
 use super::{Display, PendingEntry};
 use crate::compiled::{CompiledQuery, Origin};
 use crate::conversion::convert_value;
@@ -21,7 +22,7 @@ use crate::refill::Refill;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
 use crate::tables::{Datum, Image, Key, RowId};
-use crate::{MutationId, OverlayError, Row};
+use crate::{MutationId, OverlayError, Progress, Row};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -31,17 +32,21 @@ pub(crate) struct RetainedRows {
     rejected_id: MutationId,
     roots: Vec<RetainedRoot>,
     /// The key of each root that is shown beyond the LIMIT, and of each of [`Display::moved_up_keys`].
-    overflow: Vec<Vec<u8>>,
-    /// This and `erased_id` follow the value ordinals in the encoding, unless both have their defaults.
+    overflow: Overflow,
+    /// This and the next fields follow the value ordinals in the encoding, unless they have their defaults.
     #[serde(skip)]
     pub refill: Option<Refill>,
     /// See [`Display::erased_id`].
     #[serde(skip)]
     erased_id: MutationId,
+    #[serde(skip)]
+    root_revisions: Revisions<RootState>,
+    #[serde(skip)]
+    overflow_revisions: Revisions<bool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct RetainedRoot {
+pub(super) struct RetainedRoot {
     key: Vec<u8>,
     shown_id: MutationId,
     /// `None` for a disproved root.
@@ -62,15 +67,39 @@ struct RetainedRow {
     value_ordinals: Vec<ValueOrdinals>,
 }
 
+impl RetainedRoot {
+    /// `member` has the mutations up to the watermark of `progress`.
+    pub fn from_member(key: &Key, member: &Row, progress: Progress) -> Self {
+        let row = RetainedRow {
+            fields: member.get_fields().to_vec(),
+            predicted_fields: Vec::new(),
+            former_entry: member.get_fields().to_vec(),
+            was_member: true,
+            value_ordinals: vec![ValueOrdinals { newest: progress.ordinal, outdated: None }],
+        };
+        Self { key: key.to_vec(), shown_id: progress.watermark, row: Some(row) }
+    }
+
+    pub fn with_ordinals(self) -> (Self, Vec<ValueOrdinals>) {
+        let ordinals = self.row.iter().flat_map(|row| row.value_ordinals.clone()).collect();
+        (self, ordinals)
+    }
+}
+
 impl RetainedRows {
     pub fn to_bytes(&self, plan: &QueryPlan) -> Vec<u8> {
-        if self.roots.is_empty() && self.overflow.is_empty() && self.refill.is_none() {
+        let has_revisions = !self.root_revisions.is_empty() || !self.overflow_revisions.is_empty();
+        if self.roots.is_empty()
+            && self.overflow.is_empty()
+            && self.refill.is_none()
+            && !has_revisions
+        {
             return Vec::new();
         }
         let rows = self.roots.iter().filter_map(|root| root.row.as_ref());
         let ordinals = Vec::from_iter(rows.map(|row| &row.value_ordinals));
-        let suffix =
-            (self.refill.is_some() || self.erased_id > 0).then_some((&self.refill, self.erased_id));
+        let suffix = (self.refill.is_some() || self.erased_id > 0 || has_revisions)
+            .then_some((&self.refill, self.erased_id, &self.root_revisions, &self.overflow_revisions));
         postcard::to_extend(&(plan.id, self, ordinals), vec![FORMAT_VERSION])
             .and_then(|bytes| {
                 suffix.iter().try_fold(bytes, |bytes, suffix| postcard::to_extend(suffix, bytes))
@@ -102,7 +131,13 @@ impl RetainedRows {
             _ => postcard::take_from_bytes(rest).map_err(refuse_encoding)?,
         };
         if !rest.is_empty() {
-            (rows.refill, rows.erased_id) = postcard::from_bytes(rest).map_err(refuse_encoding)?;
+            let revisions;
+            ((rows.refill, rows.erased_id), revisions) =
+                postcard::take_from_bytes(rest).map_err(refuse_encoding)?;
+            if !revisions.is_empty() {
+                (rows.root_revisions, rows.overflow_revisions) =
+                    postcard::from_bytes(revisions).map_err(refuse_encoding)?;
+            }
         }
         let mut ordinals = ordinals.into_iter();
         for row in rows.roots.iter_mut().filter_map(|root| root.row.as_mut()) {
@@ -114,6 +149,20 @@ impl RetainedRows {
             }
         }
         Ok(rows)
+    }
+
+    /// Gives each root the state that it had before the undone writes.
+    fn restore_revisions(&mut self, log: &Log) {
+        self.overflow_revisions.restore_overflow(log, &mut self.overflow);
+        let restored = self.root_revisions.take_undone(log);
+        let keys = HashSet::from_iter(restored.iter().map(|(key, _)| key));
+        self.roots.retain(|root| !keys.contains(&root.key));
+        for (mut root, ordinals) in restored.into_iter().filter_map(|(_, state)| state) {
+            if let Some(row) = &mut root.row {
+                row.value_ordinals = ordinals;
+            }
+            self.roots.push(root);
+        }
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = Key> {
@@ -183,6 +232,8 @@ impl RetainedRows {
 
     /// The roots of `other` must have other keys.
     pub fn append_roots(&mut self, other: Self) {
+        let keys = HashSet::from_iter(other.roots.iter().map(|root| &root.key[..]));
+        self.root_revisions.copy_keys(other.root_revisions, |key| keys.contains(key));
         self.roots.extend(other.roots);
     }
 
@@ -202,17 +253,8 @@ impl RetainedRows {
                     && display.find_shown_row(None, Some(member)).is_some()
             };
             if !known_keys.contains(&key) && display.is_none_or(is_shown) {
-                let row = RetainedRow {
-                    fields: member.get_fields().to_vec(),
-                    predicted_fields: Vec::new(),
-                    former_entry: member.get_fields().to_vec(),
-                    was_member: true,
-                    value_ordinals: vec![ValueOrdinals {
-                        newest: members.progress.ordinal,
-                        outdated: None,
-                    }],
-                };
-                self.roots.push(RetainedRoot { key: key.to_vec(), shown_id, row: Some(row) });
+                let root = RetainedRoot::from_member(&key, member, members.progress);
+                self.roots.push(RetainedRoot { shown_id, ..root });
             }
         }
     }
@@ -252,7 +294,11 @@ impl RetainedRows {
         {
             return Self::default();
         }
-        for row in self.roots.iter_mut().filter_map(|root| root.row.as_mut()) {
+        let revisions = self.root_revisions.iter_states_mut().flatten().map(|(root, ordinals)| {
+            ordinals.truncate(1);
+            root
+        });
+        for row in self.roots.iter_mut().chain(revisions).filter_map(|root| root.row.as_mut()) {
             for values in [&mut row.fields, &mut row.former_entry] {
                 *values = indexes
                     .iter()
@@ -278,13 +324,7 @@ impl Display {
         self.entries.get(key).is_some_and(|entry| entry.get_retention().is_some())
     }
 
-    /// With `includes_estimates`, every shown row that a write affects counts as retained.
-    pub fn export_rows(&self, log: &Log, includes_estimates: bool) -> RetainedRows {
-        let keys: Vec<&Key> = match includes_estimates {
-            true => self.entries.keys().collect(),
-            false => self.history_roots.iter().collect(),
-        };
-        let export_root = |key: &Key| {
+    pub(super) fn export_root(&self, key: &Key, includes_estimates: bool) -> Option<RetainedRoot> {
             let entry = &self.entries[key];
             let shown = self.find_shown_row(Some(entry), None);
             let is_exported = match shown {
@@ -309,22 +349,32 @@ impl Display {
                     .map_or(self.shown_id, |history| history.shown_id),
                 row: shown.map(export_row),
             })
+    }
+
+    pub(super) fn list_overflow(&self) -> Overflow {
+        let overflow = self.window.iter().flat_map(|window| window.iter_overflow());
+        overflow.chain(&self.moved_up_keys).map(|key| key.to_vec()).collect()
+    }
+
+    /// With `includes_estimates`, every shown row that a write affects counts as retained.
+    pub fn export_rows(&self, log: &Log, includes_estimates: bool) -> RetainedRows {
+        let keys: Vec<&Key> = match includes_estimates {
+            true => self.entries.keys().collect(),
+            false => self.history_roots.iter().collect(),
         };
+        let export_root = |key| self.export_root(key, includes_estimates);
         let mut roots: Vec<RetainedRoot> = keys.into_iter().filter_map(export_root).collect();
         roots.sort_unstable_by(|left, right| left.key.cmp(&right.key));
-        let overflow = self.window.iter().flat_map(|window| window.iter_overflow());
-        let mut overflow: Vec<_> =
-            overflow.chain(&self.moved_up_keys).map(|key| key.to_vec()).collect();
-        overflow.sort_unstable();
-        overflow.dedup();
         // The rows do not reflect the rejections since the last result, such as those of the test for holds.
         let new_rejections = self.changes.rollbacks.iter().flat_map(|item| &item.mutations);
         let reflected_id = new_rejections.map(|mutation| mutation.id - 1).min();
         RetainedRows {
             rejected_id: reflected_id.unwrap_or(log.get_last_rejected_id()),
             roots,
-            overflow,
+            overflow: self.list_overflow(),
             refill: None,
+            root_revisions: self.root_revisions.clone(),
+            overflow_revisions: self.overflow_revisions.clone(),
             erased_id: self.erased_id,
         }
     }
@@ -366,7 +416,12 @@ impl Display {
             && is_unwritten()
     }
 
-    pub(super) fn import_rows(&mut self, members: &Members, log: &Log, retained: RetainedRows) {
+    pub(super) fn import_rows(&mut self, members: &Members, log: &Log, mut retained: RetainedRows) {
+        retained.restore_revisions(log);
+        (self.root_revisions, self.overflow_revisions) =
+            (retained.root_revisions, retained.overflow_revisions);
+        self.root_revisions.remove_decided(members.progress.watermark);
+        self.overflow_revisions.remove_decided(members.progress.watermark);
         self.erased_id = retained.erased_id;
         if !retained.roots.is_empty() {
             let rejected_ids = log.list_rejections_after(retained.rejected_id);

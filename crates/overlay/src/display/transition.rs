@@ -210,7 +210,7 @@ impl ResultComparison<'_> {
     /// A prover that takes a link for unchanged only if the link position says so.
     fn create_prover(&self, key: &Key) -> Prover<'_> {
         let mut prover = Prover::new(self.snapshot, Standard::Retention);
-        let has_current_links = self.former.shown_ordinal >= self.link_ordinal;
+        let has_current_links = self.former.shown_progress.ordinal >= self.link_ordinal;
         if let Some(entry) = self.get_former_member(key).filter(|_| has_current_links) {
             prover = prover.with_former_entry(&self.trial.query, entry);
         }
@@ -252,7 +252,7 @@ impl ResultComparison<'_> {
     fn has_known_links(&self, key: &Key) -> bool {
         let retention = self.trial.entries[key].get_retention();
         let columns = Vec::from_iter(self.rows.query.iter_link_columns(0));
-        self.former.shown_ordinal >= self.link_ordinal
+        self.former.shown_progress.ordinal >= self.link_ordinal
             || retention.is_none_or(|retention| !retention.was_member)
             || !(self.snapshot.get_proven_values(&self.get_root_id(key), &columns, Phase::After))
                 .contains(&Value::Unknown)

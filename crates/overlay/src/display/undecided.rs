@@ -64,7 +64,9 @@ impl Display {
             if let Some(row) = &entry.row {
                 let mut evaluator = Evaluator::new(&rows, key, rows.members.get_row(key));
                 let estimate = evaluator.estimate_whole_root();
-                let is_unknown = estimate.after == Truth::Unknown && estimate.is_changed;
+                // A member also stays if only a copy from another position fails it.
+                let is_unknown = estimate.after == Truth::Unknown && estimate.is_changed
+                    || estimate.after == Truth::NotTrue && entry.member.is_some();
                 let has_left = entry.member.is_none()
                     && entry.get_retention().is_some_and(|retention| retention.was_member);
                 // An old image alone is no doubt: it depends on the open queries whether one confirms it.

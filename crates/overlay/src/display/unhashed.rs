@@ -92,6 +92,19 @@ impl<'a> Decider<'a> {
         }
     }
 
+    /// Lets the root `key` push other rows beyond the LIMIT only if it is proven to match after the writes to hashed tables.
+    pub fn require_hashed_proof(&self, key: &Key, entry: Option<PendingEntry>) -> Option<PendingEntry> {
+        let mut prover = Prover::without_assumptions(self.get_retention_snapshot());
+        if prover.test_root(key).after == Truth::True {
+            return entry;
+        }
+        let entry = entry.or_else(|| {
+            let member = Some(self.rows.members.get_row(key)?.clone());
+            Some(PendingEntry { row: member.clone(), member, ..PendingEntry::default() })
+        })?;
+        Some(PendingEntry { is_displacing: false, depends_on_evidence: true, ..entry })
+    }
+
     /// Whether the query counts by a value that the entries have only as a hash.
     pub fn has_hashed_group(&self) -> bool {
         let plan = &self.rows.query.plan;

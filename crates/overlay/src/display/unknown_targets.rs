@@ -10,13 +10,17 @@ use crate::compiled::CompiledQuery;
 use crate::proof::{Prover, Snapshot, Standard};
 use crate::query_rows::QueryRows;
 use crate::row_state::{Phase, RowState};
-use crate::tables::{ANY_ORDINAL, Presence, RowId, is_unknown};
+use crate::tables::{ANY_ORDINAL, Key, Presence, RowId, encode_lookup_key, is_unknown};
 
 #[derive(Clone, Default)]
 pub(super) struct WritesWithUnknownTargets {
     /// For each written row, how many members that the device cannot name it may remove or move.
     rows: HashMap<RowId, u32>,
     removal_count: u64,
+    /// For each written row with a hashed key whose links are proven, the roots that it may remove.
+    named_roots: HashMap<RowId, Vec<Key>>,
+    /// How often each root is among `named_roots`.
+    root_counts: HashMap<Key, usize>,
     /// The written rows that the writes and the query's own membership do not place.
     pub evidence_rows: HashSet<RowId>,
 }
@@ -31,7 +35,28 @@ impl WritesWithUnknownTargets {
     }
 
     pub fn may_remove_rows(&self) -> bool {
+        self.may_remove_unnamed_rows() || !self.named_roots.is_empty()
+    }
+
+    pub fn may_remove_unnamed_rows(&self) -> bool {
         self.removal_count > 0
+    }
+
+    /// Whether a write to a hashed table is linked to the root `key`, and may remove it.
+    pub fn may_remove_root(&self, key: &Key) -> bool {
+        self.root_counts.contains_key(key)
+    }
+
+    /// Appends the former and the new roots of `row` to `changed_keys`.
+    fn replace_named_roots(&mut self, row: &RowId, keys: Vec<Key>, changed_keys: &mut Vec<Key>) {
+        for key in self.named_roots.remove(row).unwrap_or_default() {
+            let count = self.root_counts.remove(&key).filter(|&count| count > 1);
+            self.root_counts.extend(count.map(|count| (key.clone(), count - 1)));
+            changed_keys.push(key);
+        }
+        keys.iter().for_each(|key| *self.root_counts.entry(key.clone()).or_default() += 1);
+        changed_keys.extend_from_slice(&keys);
+        self.named_roots.extend((!keys.is_empty()).then(|| (row.clone(), keys)));
     }
 
     /// The most members that the writes may remove or move without the device knowing which.
@@ -39,21 +64,41 @@ impl WritesWithUnknownTargets {
         usize::try_from(self.removal_count).unwrap_or(usize::MAX)
     }
 
-    /// With `is_total`, `changed_rows` has every written row.
+    /// With `is_total`, `changed_rows` has every written row. `unhashed` has the query on the real tables, and
+    /// its snapshot. Returns the roots for which [`Self::may_remove_root`] may have changed.
     pub fn update(
         &mut self,
         rows: &QueryRows,
-        unhashed_rows: Option<&QueryRows>,
+        unhashed: Option<(&QueryRows, &Snapshot)>,
         snapshot: &Snapshot,
         changed_rows: &HashSet<RowId>,
         is_total: bool,
-    ) {
+    ) -> Vec<Key> {
+        let mut changed_keys = Vec::new();
         if is_total {
             *self = Self::default();
         }
         for row in changed_rows {
             self.removal_count -= u64::from(self.rows.remove(row).unwrap_or(0));
             self.evidence_rows.remove(row);
+            let (mut hashed_counts, mut named_keys) = (Vec::new(), Vec::new());
+            if let Some((unhashed_rows, snapshot)) =
+                unhashed.filter(|_| rows.query.hashed_tables.contains(&row.table))
+            {
+                let (query, state) = (unhashed_rows.query, unhashed_rows.get_state(row));
+                let can_name_roots = rows.query.get_hashed_root_table().is_none();
+                for source in (query.iter_sources(row.table))
+                    .filter(|&source| may_remove_hashed_member(query, source, &state))
+                {
+                    let keys = can_name_roots
+                        .then(|| find_linked_roots(unhashed_rows, snapshot, source, row))
+                        .flatten();
+                    hashed_counts.push(if keys.is_some() { 0 } else { count_roots_max(query, source) });
+                    named_keys.extend(keys.unwrap_or_default());
+                    self.evidence_rows.extend(can_name_roots.then(|| row.clone()));
+                }
+            }
+            self.replace_named_roots(row, named_keys, &mut changed_keys);
             let has_unknown_target = |&source: &usize| {
                 source > 0 && has_unknown_target(rows, None, source, row) && {
                     self.evidence_rows.insert(row.clone());
@@ -65,19 +110,6 @@ impl WritesWithUnknownTargets {
                     may_remove_unnamed_member(rows.query, source, &rows.get_state(row));
                 if may_remove { count_roots_max(rows.query, source) } else { 0 }
             };
-            let hashed_rows =
-                unhashed_rows.filter(|_| rows.query.hashed_tables.contains(&row.table));
-            let hashed_counts = hashed_rows.into_iter().flat_map(|hashed_row| {
-                (hashed_row.query.iter_sources(row.table))
-                    .filter(|&source| {
-                        may_remove_hashed_member(
-                            hashed_row.query,
-                            source,
-                            &hashed_row.get_state(row),
-                        )
-                    })
-                    .map(|source| count_roots_max(hashed_row.query, source))
-            });
             let counts =
                 rows.query.iter_sources(row.table).filter(has_unknown_target).map(count_removals);
             if let Some(count) = counts.chain(hashed_counts).reduce(u32::saturating_add) {
@@ -85,7 +117,35 @@ impl WritesWithUnknownTargets {
                 self.rows.insert(row.clone(), count);
             }
         }
+        changed_keys
     }
+}
+
+/// The roots that `row` of `source` is linked to before and after its writes. Returns `None` unless `snapshot`
+/// proves those links, and the row leaves the order of these roots unchanged.
+fn find_linked_roots(
+    rows: &QueryRows,
+    snapshot: &Snapshot,
+    source: usize,
+    row: &RowId,
+) -> Option<Vec<Key>> {
+    let (sources, state) = (&rows.query.sources, rows.get_state(row));
+    let compiled = &sources[source];
+    let has_linked_order = sources[1..].iter().any(|other| !other.order_columns.is_empty());
+    if source == 0 || compiled.parent > 0 || has_linked_order || state.is_disputed {
+        return None;
+    }
+    let phases =
+        [(!state.is_new).then_some(Phase::Before), (!state.is_deleted()).then_some(Phase::After)];
+    let mut links = Vec::from_iter(
+        (phases.into_iter().flatten())
+            .map(|phase| snapshot.get_proven_values(row, &compiled.link_columns, phase)),
+    );
+    links.retain(|values| !values.contains(&Value::Null));
+    let find_key = |values: &Vec<Value>| {
+        encode_lookup_key(&sources[0].table.extract_key(&compiled.parent_link_columns, values)?)
+    };
+    links.iter().map(find_key).collect()
 }
 
 /// The most roots that one row of `source` can be linked to, before and after a write.

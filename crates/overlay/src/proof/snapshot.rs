@@ -187,6 +187,13 @@ impl SnapshotRow {
         !is_unknown(&datum.value) && datum.ordinal > self.ordinal && datum.ordinal != ANY_ORDINAL
     }
 
+    /// Whether the judged query's value of `column` equals the one that a membership of this position has.
+    fn is_repeated(&self, column: usize) -> bool {
+        !self.state.is_borrowed(column)
+            && self.state.get_value(column, Phase::Before)
+                == self.estimate.get_value(column, Phase::Before)
+    }
+
     /// Returns the value that `column` has at this position, or after the writes that follow it.
     pub fn get_proven_datum(&self, column: usize, phase: Phase) -> &Datum {
         if let Some((_, datum)) = self.key.iter().find(|(candidate, _)| *candidate == column) {
@@ -196,7 +203,9 @@ impl SnapshotRow {
         let is_computed = phase != Phase::Before && self.state.get_write_id(column) > 0;
         let is_proven = datum.ordinal == ANY_ORDINAL
             || datum.ordinal == self.ordinal
-                && (!self.is_superseded(column) || self.clock_columns.contains(&column))
+                && (!self.is_superseded(column)
+                    || self.clock_columns.contains(&column)
+                    || self.is_repeated(column))
                 && (self.uses_images || !self.state.is_borrowed(column) && !is_computed);
         if is_proven { datum } else { &UNKNOWN_DATUM }
     }

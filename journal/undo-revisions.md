@@ -1,0 +1,14 @@
+# Undoing a write in retained rows
+
+An undo must equal never having made the write. The memberships and the log determine most of a result, so replacing the write by an
+empty one was enough there. A retained row is different: it is stored as it was shown, and can be the device's only copy.
+
+| Option | Outcome |
+|---|---|
+| Treat the undo as a rejection | Not built. The write's columns become unknown, since no image has the earlier values, and a deleted row stays missing. |
+| Keep the earlier rows in memory | Not built. Only a write of the same opening can be undone, but a closed query, or a crash after the undo's commit, leaves the value in the store. |
+| Store a query's whole retained rows for each write | Not built. The space is quadratic in the pending writes. |
+| Store, for each root, the state that a write replaces | Chosen. It is part of the retained rows, so it needs no new table and no second commit. |
+
+The states are restored lazily, whenever a result starts from stored rows and the log has their write as undone. A checkpoint can also put
+a write's values into a retained row, when the row leaves its membership. The state is then the last confirmed entry.
