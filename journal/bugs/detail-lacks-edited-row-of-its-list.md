@@ -6,7 +6,7 @@
 
 **Cause.** A row that the parent only retained could stay in a derived query, but not enter one.
 
-**Fix.** A derived query shows such a row if it passes the filter, and awaits confirmation.
+**Fix.** A derived query shows such a row if its last confirmed entry or its writes pass the filter, and awaits confirmation. A first attempt tested only the shown values. The deterministic simulation then found rows that entered through another writer's change.
 
 **Cost.** None.
 

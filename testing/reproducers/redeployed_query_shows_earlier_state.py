@@ -4,6 +4,7 @@ Version 2 adds a column to the parent `my_tickets`, and turns the derived query 
 The control omits the rollback, so the query never shows the newer rows.
 """
 
+import itertools
 import signal
 
 from harness import TICKET_MUTATIONS, Device, require_promise, run_command, run_reproducer
@@ -45,7 +46,7 @@ def check(cluster, has_trigger):
     results.append(show_query(device, second_catalog, "first_tickets", False))
     shown_ids = [[row["id"] for row in result["rows"]] for result in results]
     assert shown_ids[0] == [1, 2, 3], shown_ids
-    require_promise(not any(2 not in earlier and 2 in later for earlier, later in zip(shown_ids, shown_ids[1:]) if earlier),
+    require_promise(not any(2 not in earlier and 2 in later for earlier, later in itertools.pairwise(shown_ids) if earlier),
                     f"first_tickets showed {shown_ids}: the reassigned ticket 2 has left and returned")
     return str(shown_ids)
 

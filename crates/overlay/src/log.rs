@@ -195,8 +195,9 @@ impl Log {
 
     /// Replaces the mutations that have the ids of `revised`.
     pub fn replace_mutations(&mut self, revised: Vec<LoggedMutation>) {
-        let Self { mut mutations, rejected_ids, conflict_free_ids, skips_rebase, change_count, .. } =
-            std::mem::take(self);
+        let Self {
+            mut mutations, rejected_ids, conflict_free_ids, skips_rebase, change_count, ..
+        } = std::mem::take(self);
         (self.rejected_ids, self.conflict_free_ids) = (rejected_ids, conflict_free_ids);
         (self.skips_rebase, self.change_count) = (skips_rebase, change_count);
         mutations.extend(revised.into_iter().map(|mutation| (mutation.id, Arc::new(mutation))));

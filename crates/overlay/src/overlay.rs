@@ -414,9 +414,9 @@ impl Overlay {
     fn get_predicted_result(&mut self, id: QueryId) -> Option<Arc<QueryResult>> {
         let registered = self.queries.get_mut(&id)?;
         let display = registered.display.as_ref();
-        if let Some(result) =
-            display.and_then(|display| display.get_valid_result(self.evidence_version))
-        {
+        if let Some(result) = display.and_then(|display| {
+            display.get_valid_result(self.evidence_version, self.log.get_last_id())
+        }) {
             return Some(result.clone());
         }
         self.refill_window(id);

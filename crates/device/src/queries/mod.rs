@@ -214,7 +214,8 @@ impl Queries {
         queries.define_versions();
         queries.load_log(log, log.get_verdicts().decided_id)?;
         // A power loss can take the checkpoint of a late image from the confirmed store.
-        queries.ordinals.highest = queries.ordinals.highest.max(queries.overlay.find_newest_late_ordinal());
+        queries.ordinals.highest =
+            queries.ordinals.highest.max(queries.overlay.find_newest_late_ordinal());
         queries.show_verdicts(log, Vec::new());
         Ok(queries)
     }

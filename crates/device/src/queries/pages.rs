@@ -48,7 +48,9 @@ impl Queries {
         let names = plan.parts[index].queries.iter().map(|(name, _)| name);
         let shared = (names.skip_while(|name| **name != part.name))
             .take_while(|name| **name == part.name || self.connection.is_none())
-            .find_map(|name| self.list_known_keys(name).iter().find_map(|key| find_inputs(name, key)));
+            .find_map(|name| {
+                self.list_known_keys(name).iter().find_map(|key| find_inputs(name, key))
+            });
         Ok(shared.unwrap_or(inputs))
     }
 }

@@ -130,7 +130,8 @@ impl ConfirmedStore {
 
     /// Deletes the record that [`retire_query`] has kept under `retired_key`. It is a part of the batch.
     pub fn delete_retired_query(&mut self, retired_key: &str) -> Result<(), Error> {
-        let mut statement = self.connection.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
+        let mut statement =
+            self.connection.prepare_cached("SELECT id FROM queries WHERE key = ?")?;
         let id = statement.query_row([retired_key], |row| row.get(0)).optional()?;
         drop(statement);
         let Some(id) = id else { return Ok(()) };

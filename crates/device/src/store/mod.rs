@@ -36,6 +36,7 @@ use std::time::Duration;
 
 pub(crate) use attachments::{AttachmentStore, FileId, FileRecord, FileState, UseState};
 pub(crate) use confirmed::*;
+pub(crate) use definitions::format_retired_key;
 pub(crate) use eviction::{Download, EvictionScope};
 pub(crate) use files::{ATTACHMENTS_SUFFIX, CONFIRMED_SUFFIX, RESERVE_SUFFIX, append_suffix};
 pub use files::{delete_encrypted_store, delete_store, get_ticket_path};
@@ -47,7 +48,6 @@ use rusqlite::{Connection, OpenFlags, TransactionBehavior};
 pub(crate) use sets::{PageData, PageEdit, SetId, SetRecord};
 pub(crate) use shown_positions::ShownState;
 pub(crate) use undone_writes::{UNDONE_PLAN_ID, create_undone_mutation};
-pub(crate) use definitions::format_retired_key;
 pub(crate) use verdicts::{VerdictRecords, Verdicts, is_conflict_free};
 
 use crate::Error;

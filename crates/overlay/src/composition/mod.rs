@@ -17,7 +17,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use muster_plan::{BlockInput, Collation, ComposedQuery, EvaluationError, QueryPlan, SortKey, Type, Value};
+use muster_plan::{
+    BlockInput, Collation, ComposedQuery, EvaluationError, QueryPlan, SortKey, Type, Value,
+};
 
 use self::blocks::{BlockState, Update};
 use self::changes::{Changes, Counter};

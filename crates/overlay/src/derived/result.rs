@@ -157,8 +157,11 @@ impl DerivedResult {
             let entry = parent_row.and_then(|row| decider.decide_row(&row, previous));
             let is_released = previous.entry.is_some_and(|entry| entry.is_retained)
                 && entry.as_ref().is_none_or(|entry| !entry.is_retained);
-            if let Some((id, old)) = write_id.zip(previous.entry).filter(|_| is_released && was_shown) {
-                let write_ids = old.root.iter().flat_map(|root| log.get_write_ids(root, 0)).copied();
+            if let Some((id, old)) =
+                write_id.zip(previous.entry).filter(|_| is_released && was_shown)
+            {
+                let write_ids =
+                    old.root.iter().flat_map(|root| log.get_write_ids(root, 0)).copied();
                 let last_id = write_ids.filter(|&id| id <= previous.shown_id).max();
                 let state = (last_id.unwrap_or(0), old.was_member);
                 self.revisions.retained.add_state(&key, id, state);
@@ -461,7 +464,8 @@ impl DerivedResult {
             retained: keys.filter_map(encode_row).collect(),
             overflow: self.list_overflow(),
         };
-        let has_revisions = !self.revisions.retained.is_empty() || !self.revisions.overflow.is_empty();
+        let has_revisions =
+            !self.revisions.retained.is_empty() || !self.revisions.overflow.is_empty();
         match has_revisions {
             true => postcard::to_extend(&(rows, &self.revisions), Vec::new()),
             false if rows.retained.is_empty() && rows.overflow.is_empty() => Ok(Vec::new()),

@@ -45,6 +45,8 @@ pub(crate) struct PendingEntry {
     pub is_unproven: bool,
     /// A change of any membership can change the entry.
     pub depends_on_evidence: bool,
+    /// The write with which the shown `member` has left the result, or 0.
+    pub removal_id: MutationId,
     /// The display's `link_version` when the entry was decided.
     pub link_version: u64,
 }

@@ -113,6 +113,8 @@ pub(crate) struct Display {
     /// The last mutation, and the environment's version, when `result` was computed.
     shown_id: MutationId,
     evidence_version: Cell<u64>,
+    /// The last mutation when `result` was last computed or found to be valid.
+    valid_id: Cell<MutationId>,
     /// That of the membership that `result` was computed from.
     shown_progress: Progress,
     /// The hash of the evidence when the entries that depend on it were last decided.
@@ -164,6 +166,7 @@ impl Display {
             result: None,
             shown_id: log.get_last_id(),
             evidence_version: Cell::new(0),
+            valid_id: Cell::new(log.get_last_id()),
             shown_progress: members.progress,
             evidence_hash: 0,
             link_version: 0,
@@ -233,7 +236,11 @@ impl Display {
     }
 
     /// Returns the last result, unless something may have changed it.
-    pub fn get_valid_result(&self, evidence_version: u64) -> Option<&Arc<QueryResult>> {
+    pub fn get_valid_result(
+        &self,
+        evidence_version: u64,
+        last_id: MutationId,
+    ) -> Option<&Arc<QueryResult>> {
         let Changes { roots, rows, is_total, is_resumed, published_result, trial, .. } =
             &self.changes;
         let is_valid = roots.is_empty()
@@ -248,6 +255,7 @@ impl Display {
                     && !self.has_hashed_write);
         if is_valid {
             self.evidence_version.set(evidence_version);
+            self.valid_id.set(last_id);
         }
         self.result.as_ref().filter(|_| is_valid)
     }
@@ -263,8 +271,7 @@ impl Display {
             self.is_history_changed |= self.root_revisions.remove_decided(environment.decided_id)
                 | self.overflow_revisions.remove_decided(environment.decided_id);
         }
-        let write_id = rows.log.find_last_write_after(self.shown_id.max(environment.decided_id));
-        let former_overflow = write_id.map(|id| (id, self.list_overflow()));
+        let former_overflow = self.find_new_write(environment).map(|id| (id, self.list_overflow()));
 
         let own_membership = [members];
         let own_snapshot = Snapshot::new(&rows, &own_membership, false);
@@ -432,6 +439,7 @@ impl Display {
         former_overflow.iter().for_each(|(id, keys)| self.record_overflow(*id, keys));
         (self.shown_id, self.shown_progress) = (environment.log.get_last_id(), members.progress);
         self.evidence_version.set(environment.evidence_version);
+        self.valid_id.set(self.shown_id);
         let result = result.share_with(changes.published_result.as_ref().or(self.result.as_ref()));
         self.result.insert(result).clone()
     }
@@ -483,8 +491,16 @@ impl Display {
         let (row, ordinal) = (self.find_shown_row(entry, member), self.shown_progress.ordinal);
         let previous = Previous { entry, member, row, recent, ordinal };
         let is_written = self.query.is_written(log, range.watermark);
-        let entry = is_written.then(|| self.decide_root(decider, key, &previous)).flatten();
+        let mut entry = is_written.then(|| self.decide_root(decider, key, &previous)).flatten();
         let was_shown = previous.row.is_some();
+        if let Some(entry) = entry.as_mut().filter(|entry| entry.row.is_none()) {
+            entry.removal_id = match was_shown {
+                true => (self.find_new_write(decider.environment))
+                    .filter(|&id| id == self.valid_id.get() + 1)
+                    .unwrap_or(0),
+                false => previous.entry.map_or(0, |old| old.removal_id),
+            };
+        }
         self.add_revision(key, self.create_revision(decider, key, &previous, entry.as_ref()));
         self.has_lost_row |= was_shown
             && members.get_row(key).is_none()

@@ -7,7 +7,7 @@ use muster_plan::{DefinitionId, Expr, QueryPlan, Truth, Value, strip_ranks};
 use serde::{Deserialize, Serialize};
 
 use super::entry::{History, Retention, ValueOrdinals};
-use super::revisions::{Overflow, Revisions, RootState};
+use super::revisions::{FormerRoot, Overflow, Revisions, RootState};
 use super::{Display, PendingEntry};
 use crate::compiled::{CompiledQuery, Origin};
 use crate::conversion::convert_value;
@@ -80,9 +80,21 @@ impl RetainedRoot {
         Self { key: key.to_vec(), shown_id: progress.watermark, row: Some(row) }
     }
 
-    pub fn with_ordinals(self) -> (Self, Vec<ValueOrdinals>) {
-        let ordinals = self.row.iter().flat_map(|row| row.value_ordinals.clone()).collect();
-        (self, ordinals)
+    pub fn list_value_ordinals(&self) -> Vec<ValueOrdinals> {
+        self.row.iter().flat_map(|row| row.value_ordinals.clone()).collect()
+    }
+
+    /// Makes it a row from before the mutations after `shown_id`, whose values in `fields` are unknown.
+    pub fn without_values(mut self, fields: &[usize], shown_id: MutationId) -> Self {
+        fields.iter().for_each(|&field| self.set_value(field, Value::Unknown, false));
+        Self { shown_id, ..self }
+    }
+
+    pub fn set_value(&mut self, field: usize, value: Value, is_predicted: bool) {
+        let Some(row) = &mut self.row else { return };
+        row.fields[field] = value;
+        row.predicted_fields.retain(|&other| other != field);
+        row.predicted_fields.extend(is_predicted.then_some(field));
     }
 }
 
@@ -98,8 +110,12 @@ impl RetainedRows {
         }
         let rows = self.roots.iter().filter_map(|root| root.row.as_ref());
         let ordinals = Vec::from_iter(rows.map(|row| &row.value_ordinals));
-        let suffix = (self.refill.is_some() || self.erased_id > 0 || has_revisions)
-            .then_some((&self.refill, self.erased_id, &self.root_revisions, &self.overflow_revisions));
+        let suffix = (self.refill.is_some() || self.erased_id > 0 || has_revisions).then_some((
+            &self.refill,
+            self.erased_id,
+            &self.root_revisions,
+            &self.overflow_revisions,
+        ));
         postcard::to_extend(&(plan.id, self, ordinals), vec![FORMAT_VERSION])
             .and_then(|bytes| {
                 suffix.iter().try_fold(bytes, |bytes, suffix| postcard::to_extend(suffix, bytes))
@@ -157,10 +173,12 @@ impl RetainedRows {
         let restored = self.root_revisions.take_undone(log);
         let keys = HashSet::from_iter(restored.iter().map(|(key, _)| key));
         self.roots.retain(|root| !keys.contains(&root.key));
-        for (mut root, ordinals) in restored.into_iter().filter_map(|(_, state)| state) {
+        for former in restored.into_iter().filter_map(|(_, state)| state) {
+            let FormerRoot { mut root, value_ordinals, rejected_id } = former;
             if let Some(row) = &mut root.row {
-                row.value_ordinals = ordinals;
+                row.value_ordinals = value_ordinals;
             }
+            self.rejected_id = self.rejected_id.min(rejected_id);
             self.roots.push(root);
         }
     }
@@ -294,9 +312,9 @@ impl RetainedRows {
         {
             return Self::default();
         }
-        let revisions = self.root_revisions.iter_states_mut().flatten().map(|(root, ordinals)| {
-            ordinals.truncate(1);
-            root
+        let revisions = self.root_revisions.iter_states_mut().flatten().map(|former| {
+            former.value_ordinals.truncate(1);
+            &mut former.root
         });
         for row in self.roots.iter_mut().chain(revisions).filter_map(|root| root.row.as_mut()) {
             for values in [&mut row.fields, &mut row.former_entry] {
@@ -319,36 +337,36 @@ impl RetainedRows {
 }
 
 impl Display {
-    /// Whether the store has the row of the root `key`.
-    pub fn is_retained(&self, key: &Key) -> bool {
-        self.entries.get(key).is_some_and(|entry| entry.get_retention().is_some())
+    /// The last entry of the root `key`, if the store has its row.
+    pub fn find_former_entry(&self, key: &Key) -> Option<&Row> {
+        Some(&self.entries.get(key)?.get_retention()?.former_entry)
     }
 
     pub(super) fn export_root(&self, key: &Key, includes_estimates: bool) -> Option<RetainedRoot> {
-            let entry = &self.entries[key];
-            let shown = self.find_shown_row(Some(entry), None);
-            let is_exported = match shown {
-                Some(_) => includes_estimates || entry.history.is_some(),
-                None => entry.history.is_some() && entry.get_retention().is_none(),
-            };
-            let retention = entry.get_retention();
-            let export_row = |row: &Arc<Row>| RetainedRow {
-                fields: row.get_fields().to_vec(),
-                predicted_fields: row.get_predicted_fields().to_vec(),
-                former_entry: retention
-                    .map_or(row, |retention| &retention.former_entry)
-                    .get_fields()
-                    .to_vec(),
-                was_member: entry.member.is_some()
-                    || retention.is_some_and(|retention| retention.was_member),
-                value_ordinals: entry.value_ordinals.clone(),
-            };
-            is_exported.then(|| RetainedRoot {
-                key: key.to_vec(),
-                shown_id: (entry.history.as_ref().filter(|_| !entry.is_disproved))
-                    .map_or(self.shown_id, |history| history.shown_id),
-                row: shown.map(export_row),
-            })
+        let entry = &self.entries[key];
+        let shown = self.find_shown_row(Some(entry), None);
+        let is_exported = match shown {
+            Some(_) => includes_estimates || entry.history.is_some(),
+            None => entry.history.is_some() && entry.get_retention().is_none(),
+        };
+        let retention = entry.get_retention();
+        let export_row = |row: &Arc<Row>| RetainedRow {
+            fields: row.get_fields().to_vec(),
+            predicted_fields: row.get_predicted_fields().to_vec(),
+            former_entry: retention
+                .map_or(row, |retention| &retention.former_entry)
+                .get_fields()
+                .to_vec(),
+            was_member: entry.member.is_some()
+                || retention.is_some_and(|retention| retention.was_member),
+            value_ordinals: entry.value_ordinals.clone(),
+        };
+        is_exported.then(|| RetainedRoot {
+            key: key.to_vec(),
+            shown_id: (entry.history.as_ref().filter(|_| !entry.is_disproved))
+                .map_or(self.shown_id, |history| history.shown_id),
+            row: shown.map(export_row),
+        })
     }
 
     pub(super) fn list_overflow(&self) -> Overflow {

@@ -4,15 +4,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use muster_plan::{ColumnRef, Truth, Value};
 use serde::{Deserialize, Serialize};
 
 use super::decision::{Decider, Previous};
 use super::entry::ValueOrdinals;
 use super::retained::RetainedRoot;
-use super::{Display, PendingEntry};
-use crate::MutationId;
+use super::{Display, Environment, PendingEntry};
+use crate::compiled::CompiledQuery;
 use crate::log::Log;
-use crate::tables::Key;
+use crate::mutation::LoggedMutation;
+use crate::query_rows::QueryRows;
+use crate::tables::{Key, RowId};
+use crate::{MutationId, Progress};
 
 /// For each root, the states that it had before some writes, the oldest first. Each has the last of those writes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,13 +94,39 @@ impl Revisions<bool> {
     /// Makes `overflow` what it was before the undone writes.
     pub fn restore_overflow(&mut self, log: &Log, overflow: &mut Overflow) {
         for (key, was_shown) in self.take_undone(log) {
-            if was_shown { overflow.insert(key) } else { overflow.remove(&key) };
+            if was_shown {
+                overflow.insert(key)
+            } else {
+                overflow.remove(&key)
+            };
         }
     }
 }
 
-/// What the store had of a root, with the value ordinals that the encoding of [`RetainedRoot`] omits.
-pub(super) type RootState = Option<(RetainedRoot, Vec<ValueOrdinals>)>;
+/// What a result had of a root. `None` if the memberships and the log determine that.
+pub(super) type RootState = Option<FormerRoot>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FormerRoot {
+    pub root: RetainedRoot,
+    /// The encoding of `root` omits them.
+    pub value_ordinals: Vec<ValueOrdinals>,
+    /// `root` reflects the rejections up to this mutation.
+    pub rejected_id: MutationId,
+}
+
+/// The fields, other than those of the key, that read a column which one of `writes` assigns in its row.
+fn list_assigned_fields(query: &CompiledQuery, writes: &[(&RowId, &LoggedMutation)]) -> Vec<usize> {
+    let is_assigned = |&column: &ColumnRef| {
+        let (table, number) =
+            (query.sources[column.source].table.id, query.get_column_number(column));
+        (writes.iter().filter(|(row, _)| row.table == table))
+            .any(|(row, mutation)| mutation.iter_assigned_columns(row).any(|other| other == number))
+    };
+    let fields =
+        (0..query.field_reads.len()).filter(|field| !query.plan.key_fields.contains(field));
+    fields.filter(|&field| query.field_reads[field].columns.iter().any(is_assigned)).collect()
+}
 
 /// The state of a root before a decision changes it.
 pub(super) struct RootRevision {
@@ -107,6 +137,11 @@ pub(super) struct RootRevision {
 }
 
 impl Display {
+    /// The last write that is not undone or decided, if the last result precedes it.
+    pub(super) fn find_new_write(&self, environment: &Environment) -> Option<MutationId> {
+        environment.log.find_last_write_after(self.valid_id.get().max(environment.decided_id))
+    }
+
     /// Returns what an undo needs if `entry` replaces that of `previous`.
     pub(super) fn create_revision(
         &self,
@@ -115,17 +150,57 @@ impl Display {
         previous: &Previous,
         entry: Option<&PendingEntry>,
     ) -> Option<RootRevision> {
-        let (log, decided_id) = (decider.rows.log, decider.environment.decided_id);
-        let find_last_write = || {
+        let (QueryRows { members, log, .. }, decided_id) =
+            (decider.rows, decider.environment.decided_id);
+        let query = self.query.unhashed.as_deref().unwrap_or(&self.query);
+        let list_writes = |after_id| {
             let entries = previous.entry.into_iter().chain(entry);
             let rows = entries.flat_map(|item| item.written_rows.iter().chain(&item.watched_rows));
-            rows.filter_map(|row| log.get_write_ids(row, decided_id).last().copied()).max()
+            let ids = rows
+                .flat_map(|row| log.get_write_ids(row, after_id).iter().map(move |&id| (row, id)));
+            Vec::from_iter(ids.filter_map(|(row, id)| Some((row, &**log.get_mutation(id)?))))
         };
-        let has_left = previous.entry.is_some() && decider.rows.members.get_row(key).is_none();
-        if let Some(member) = previous.member.filter(|_| has_left) {
-            let progress = self.shown_progress;
-            let state = Some(RetainedRoot::from_member(key, member, progress).with_ordinals());
-            return Some(RootRevision { write_id: find_last_write()?, state, is_member: true });
+        let find_last_write = || list_writes(decided_id).into_iter().max_by_key(|write| write.1.id);
+        let create_state = |root: RetainedRoot| {
+            let ids = previous.recent.rollbacks.mutations.iter().map(|mutation| mutation.id - 1);
+            let rejected_id = ids.min().unwrap_or(log.get_last_rejected_id());
+            FormerRoot { value_ordinals: root.list_value_ordinals(), root, rejected_id }
+        };
+        if let Some((old, member)) =
+            previous.entry.zip(previous.member).filter(|_| members.get_row(key).is_none())
+        {
+            let write_id =
+                if previous.row.is_some() { find_last_write()?.1.id } else { old.removal_id };
+            let (old_id, watermark) = (self.shown_progress.watermark, members.progress.watermark);
+            let mut root = RetainedRoot::from_member(
+                key,
+                member,
+                Progress { watermark, ..self.shown_progress },
+            );
+            // The log can lose the writes that the checkpoint accepts, so the state must have their values.
+            if let Some(shown) = previous.row.filter(|_| watermark > old_id) {
+                let (accepted, pending): (Vec<_>, _) =
+                    list_writes(old_id).into_iter().partition(|write| write.1.id <= watermark);
+                let [accepted, pending] =
+                    [accepted, pending].map(|writes| list_assigned_fields(query, &writes));
+                for (field, reads) in query.field_reads.iter().enumerate() {
+                    let value = &shown.get_fields()[field];
+                    let is_relinked = old.has_changed_link || !reads.subqueries.is_empty();
+                    if !pending.contains(&field) && !is_relinked {
+                        root.set_value(field, value.clone(), shown.is_predicted(field));
+                    } else if *value != member.get_fields()[field]
+                        && (is_relinked || accepted.contains(&field) || !log.contains(old_id + 1))
+                    {
+                        root.set_value(field, Value::Unknown, false);
+                    }
+                }
+            }
+            let state = Some(create_state(root));
+            return (write_id > decided_id).then_some(RootRevision {
+                write_id,
+                state,
+                is_member: true,
+            });
         }
         let [old, new] = [previous.entry, entry].map(|item| {
             let item = item.filter(|item| item.history.is_some())?;
@@ -134,15 +209,31 @@ impl Display {
         if old == new {
             return None;
         }
-        let shown_id = match self.result {
-            None if previous.entry.is_none() => 0,
-            _ => previous.recent.shown_id,
+        let new_write_id = match self.result {
+            Some(_) => self.find_new_write(decider.environment),
+            None => {
+                let shown_id = previous.entry.map_or(0, |_| previous.recent.shown_id);
+                log.find_last_write_after(shown_id.max(decided_id))
+            }
         };
-        let write_id = log.find_last_write_after(shown_id.max(decided_id));
-        // A checkpoint can give a row the values of a write, but its refusal or removal outlasts an undo.
-        let write_id = write_id.or_else(|| new.flatten().and_then(|_| find_last_write()))?;
-        let root = old.and_then(|_| self.export_root(key, false));
-        Some(RootRevision { write_id, state: root.map(RetainedRoot::with_ordinals), is_member: false })
+        let root = match (previous.entry, previous.row) {
+            (Some(_), _) => self.export_root(key, true),
+            (None, row) => row.map(|row| RetainedRoot::from_member(key, row, self.shown_progress)),
+        };
+        let (write_id, root) = match new_write_id {
+            Some(id) => (id, root),
+            // A checkpoint can give a row the values of earlier writes. Its refusal or removal outlasts an undo.
+            None => {
+                let (row, last) = new.flatten().and_then(|_| find_last_write())?;
+                let writes = list_writes(members.progress.watermark);
+                let is_cause = writes.iter().all(|write| write.1.id == last.id)
+                    || last.test_admission(query, |other| other == row) == Truth::True;
+                let fields = list_assigned_fields(query, &list_writes(decided_id));
+                let root = root.filter(|_| old.is_some() || !is_cause);
+                (last.id, root.map(|root| root.without_values(&fields, decided_id)))
+            }
+        };
+        Some(RootRevision { write_id, state: root.map(create_state), is_member: false })
     }
 
     pub(super) fn add_revision(&mut self, key: &Key, revision: Option<RootRevision>) {

@@ -93,7 +93,11 @@ impl<'a> Decider<'a> {
     }
 
     /// Lets the root `key` push other rows beyond the LIMIT only if it is proven to match after the writes to hashed tables.
-    pub fn require_hashed_proof(&self, key: &Key, entry: Option<PendingEntry>) -> Option<PendingEntry> {
+    pub fn require_hashed_proof(
+        &self,
+        key: &Key,
+        entry: Option<PendingEntry>,
+    ) -> Option<PendingEntry> {
         let mut prover = Prover::without_assumptions(self.get_retention_snapshot());
         if prover.test_root(key).after == Truth::True {
             return entry;

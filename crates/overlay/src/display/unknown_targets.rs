@@ -93,7 +93,11 @@ impl WritesWithUnknownTargets {
                     let keys = can_name_roots
                         .then(|| find_linked_roots(unhashed_rows, snapshot, source, row))
                         .flatten();
-                    hashed_counts.push(if keys.is_some() { 0 } else { count_roots_max(query, source) });
+                    hashed_counts.push(if keys.is_some() {
+                        0
+                    } else {
+                        count_roots_max(query, source)
+                    });
                     named_keys.extend(keys.unwrap_or_default());
                     self.evidence_rows.extend(can_name_roots.then(|| row.clone()));
                 }

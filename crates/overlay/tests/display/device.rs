@@ -16,6 +16,7 @@ pub struct Server {
     pub rejected_ids: BTreeSet<MutationId>,
 }
 
+#[derive(Clone)]
 pub struct TestQuery {
     /// As a node has it.
     pub plan: Arc<QueryPlan>,
@@ -34,6 +35,7 @@ pub struct TestQuery {
     shown_id: Option<MutationId>,
 }
 
+#[derive(Clone)]
 pub struct Confirmed {
     /// By entry key.
     pub entries: BTreeMap<Vec<u8>, Bytes>,
@@ -292,6 +294,12 @@ impl TestDevice {
         for (id, bytes) in self.overlay.take_changed_retained_rows() {
             self.queries.get_mut(&id).unwrap().retained_rows = bytes;
         }
+        for (id, late_images) in self.overlay.take_late_images() {
+            let bytes = &mut self.mutations[id as usize - 1].1;
+            let mut images = MutationImages::from_bytes(bytes).unwrap();
+            images.late_images = late_images;
+            *bytes = images.to_bytes();
+        }
     }
 
     /// Gives the overlay the entries that the paged queries have for a row that a mutation reads.
@@ -325,6 +333,36 @@ impl TestDevice {
         self.load_image_rows();
         self.save_results();
         self.mutations.len() as u64
+    }
+
+    /// Undoes the last write that has a statement. With `is_crashed`, the device restarts before it stores any result.
+    pub fn undo_write(&mut self, is_crashed: bool) {
+        let mut writes = self.mutations.iter_mut();
+        let (mutation, images) = writes.rfind(|item| !item.0.plan.statements.is_empty()).unwrap();
+        *mutation = Mutation { id: mutation.id, plan: Arc::default(), parameters: Vec::new() };
+        let decided_id = MutationImages::from_bytes(images).unwrap().get_decided_id();
+        *images = MutationImages::create_empty(decided_id).to_bytes();
+        match is_crashed {
+            true => self.overlay = self.load_overlay(),
+            false => self.overlay.undo_mutation(mutation.clone()),
+        }
+        self.save_results();
+    }
+
+    /// Returns a device that has opened a copy of this one's store.
+    pub fn fork(&self) -> Self {
+        let mut fork = Self {
+            overlay: self.load_overlay(),
+            options: self.options.clone(),
+            queries: self.queries.clone(),
+            mutations: self.mutations.clone(),
+            rejected_ids: self.rejected_ids.clone(),
+            written_rows: self.written_rows.clone(),
+            node_history: self.node_history.clone(),
+            ..*self
+        };
+        fork.save_results();
+        fork
     }
 
     /// Stores the server's verdicts, and advances those of `ids` that are open and not held.

@@ -1,9 +1,10 @@
 //! Draws the steps of a history from a seed.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use muster_overlay::{Faults, QueryId};
-use muster_plan::{Output, encode_row};
+use muster_plan::{MutationPlan, Output, Value, encode_row};
 use muster_reference::{Cell, RowChange, RowValues};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -16,12 +17,15 @@ use crate::device::list_targets;
 
 const STEP_COUNT: usize = 60;
 const QUERY_COUNT: usize = 5;
+const FORK_PROBABILITY: f64 = 0.1;
 const CLOCK_ERROR_DAYS: i64 = 30;
 
 pub struct Generator {
     pub history: History,
     pub step_count: usize,
     rng: SmallRng,
+    /// Draws the writes that are undone, which change no other step.
+    fork_rng: SmallRng,
     has_other_writers: bool,
     has_rejections: bool,
     subscribes_tables: bool,
@@ -43,6 +47,7 @@ impl Generator {
                 && (rng.random_bool(0.25) || seed >= FIRST_HASHED_COUNT_SEED),
             history: History::new(workload, database, clock_error_days, faults),
             rng,
+            fork_rng: SmallRng::seed_from_u64(!seed),
         }
     }
 
@@ -66,10 +71,34 @@ impl Generator {
         self.run_checkpoint(1.0)
     }
 
+    /// Now and then, a copy of the device makes some writes, and undoes them at once or after other steps.
+    fn run_fork_step(&mut self) -> Result<(), Violation> {
+        let has_faults = self.history.device.options.faults != Faults::default();
+        if self.history.fork.is_none() && !has_faults && self.fork_rng.random_bool(FORK_PROBABILITY)
+        {
+            for _ in 0..self.fork_rng.random_range(1..3) {
+                std::mem::swap(&mut self.rng, &mut self.fork_rng);
+                let step = self.choose_write(Step::TryWrite);
+                std::mem::swap(&mut self.rng, &mut self.fork_rng);
+                self.history.apply_step(step);
+            }
+        }
+        if self.fork_rng.random_bool(0.3) { self.undo_writes() } else { Ok(()) }
+    }
+
+    fn undo_writes(&mut self) -> Result<(), Violation> {
+        while self.history.fork.is_some() {
+            self.history.apply_step(Step::Undo { is_crashed: self.fork_rng.random_bool(0.3) });
+            self.history.judge_fork()?;
+        }
+        Ok(())
+    }
+
     fn run_random_step(&mut self) -> Result<(), Violation> {
+        self.run_fork_step()?;
         match self.rng.random_range(0..20) {
             0..=6 => {
-                let step = self.choose_write();
+                let step = self.choose_write(Step::Write);
                 self.run_device_step(step)?;
             }
             7..=10 if self.history.has_undecided_write() => self.decide_mutation(),
@@ -93,6 +122,9 @@ impl Generator {
     }
 
     fn run_device_step(&mut self, step: Step) -> Result<(), Violation> {
+        if !matches!(step, Step::Checkpoint { .. } | Step::SetOpen(..)) {
+            self.undo_writes()?;
+        }
         self.history.apply_step(step);
         let has_faults = self.history.device.options.faults != Faults::default();
         self.history.judge_step(self.rng.random_bool(0.08) && !has_faults)
@@ -121,7 +153,7 @@ impl Generator {
         }
     }
 
-    fn choose_write(&mut self) -> Step {
+    fn choose_write(&mut self, create_step: fn(Arc<MutationPlan>, Vec<Value>) -> Step) -> Step {
         let History { workload, device, shown, .. } = &self.history;
         let tag = self.history.get_next_tag();
         let (plan, parameters) = workload.create_mutation(&mut self.rng, tag, &mut |rng, table| {
@@ -134,7 +166,7 @@ impl Generator {
             let row = results.flat_map(|(_, shown)| shown.result.rows.iter()).choose(rng);
             row.map(|row| row.get_values()[0].clone()).filter(|_| rng.random_bool(0.95))
         });
-        Step::Write(plan, parameters)
+        create_step(plan, parameters)
     }
 
     fn decide_mutation(&mut self) {

@@ -1,5 +1,6 @@
 //! Histories of one device and one server. [`judge`] checks every result at each step.
 
+mod fork;
 mod generator;
 mod judge;
 mod script;
@@ -53,6 +54,7 @@ pub struct History {
     workload: Workload,
     server: Server,
     device: TestDevice,
+    fork: Option<fork::Fork>,
     /// Each state that the server has had.
     versions: Vec<Server>,
     /// The index in `versions` of each checkpoint, by its ordinal.
@@ -61,6 +63,8 @@ pub struct History {
     knows_every_row: bool,
     /// A row may stay for a write to an unlinked row only if a twin returns it. That search is slow.
     requires_retention_twins: bool,
+    /// An undo must restore the same rows also after a checkpoint or an opening.
+    requires_exact_undo: bool,
     has_foreign_change: bool,
     /// Each value that another writer has changed, with the index in `versions` of the change.
     foreign_cells: Vec<(Cell, usize)>,
@@ -89,7 +93,9 @@ impl History {
             checkpoint_versions: vec![0],
             server,
             device,
+            fork: None,
             knows_every_row: false,
+            requires_exact_undo: std::env::var_os("MUSTER_EXACT_UNDO").is_some(),
             has_foreign_change: false,
             foreign_cells: Vec::new(),
             shown: BTreeMap::new(),

@@ -188,12 +188,15 @@ impl History {
             Step::Unsubscribe(name) => format!("unsubscribe {name}"),
             Step::SetOpen(name, true) => format!("open {name}"),
             Step::SetOpen(name, false) => format!("close {name}"),
-            Step::Write(plan, values) => {
+            Step::Write(plan, values) | Step::TryWrite(plan, values) => {
+                let action = if let Step::Write(..) = step { "write" } else { "try" };
                 let arguments = (plan.parameters.iter().zip(values))
                     .filter(|(candidate, _)| !candidate.is_claim && &*candidate.name != "tag")
                     .map(|(item, value)| format_argument(&item.name, &item.value_type, value));
-                format!("write {}{}", plan.name, String::from_iter(arguments))
+                format!("{action} {}{}", plan.name, String::from_iter(arguments))
             }
+            Step::Undo { is_crashed: true } => "undo crash".to_owned(),
+            Step::Undo { is_crashed: false } => "undo".to_owned(),
             Step::Decide { is_rejected: true } => "reject".to_owned(),
             Step::Decide { is_rejected: false } => "decide".to_owned(),
             Step::Change(change) => {
@@ -213,6 +216,7 @@ impl History {
         match *words {
             ["application" | "table" | "query" | "hashed_query", ..] => {}
             ["require_retention_twins"] => self.requires_retention_twins = true,
+            ["require_exact_undo"] => self.requires_exact_undo = true,
             ["clock_error_days", days] => {
                 let days: i64 = days.parse().map_err(|_| refuse())?;
                 self.device.unix_ms = UNIX_MS_OF_2000.saturating_add_signed(days * DAY_MS);
@@ -252,14 +256,18 @@ impl History {
             [action @ ("open" | "close"), name] => {
                 Step::SetOpen(find_subscription(name)?, action == "open")
             }
-            ["write", name, ..] => {
+            [action @ ("write" | "try"), name, ..] => {
                 let plan = self.workload.get_catalog().find_mutation(name)?;
                 let values = plan.parameters.iter().map(|parameter| match &*parameter.name {
                     _ if parameter.is_claim => Some(self.workload.bind_parameter(parameter)),
                     "tag" => Some(Value::Int(self.get_next_tag())),
                     name => parse_value(&parameter.value_type, find_argument(words, name)?),
                 });
-                Step::Write(plan.clone(), values.collect::<Option<_>>()?)
+                let create_step = if action == "write" { Step::Write } else { Step::TryWrite };
+                create_step(plan.clone(), values.collect::<Option<_>>()?)
+            }
+            ["undo", ..] if self.fork.is_some() => {
+                Step::Undo { is_crashed: words.contains(&"crash") }
             }
             [verdict @ ("decide" | "reject")] if self.has_undecided_write() => {
                 Step::Decide { is_rejected: verdict == "reject" }

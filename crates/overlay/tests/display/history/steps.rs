@@ -21,6 +21,12 @@ pub enum Step {
     Unsubscribe(Name),
     SetOpen(Name, bool),
     Write(Arc<MutationPlan>, Vec<Value>),
+    /// A copy of the device makes the write, and follows the next checkpoints. No server gets that write.
+    TryWrite(Arc<MutationPlan>, Vec<Value>),
+    /// The copy undoes its last write.
+    Undo {
+        is_crashed: bool,
+    },
     /// The server decides the next write. It also rejects one that cannot run.
     Decide {
         is_rejected: bool,
@@ -36,7 +42,9 @@ pub enum Step {
 impl History {
     pub(super) fn apply_step(&mut self, step: Step) {
         self.record_line(|history| history.format_step(&step));
+        self.apply_fork_step(&step);
         match step {
+            Step::TryWrite(..) | Step::Undo { .. } => {}
             Step::Subscribe { name, spare_row_count, is_paged } => {
                 self.subscribe(&name, spare_row_count, is_paged)
             }

@@ -48,6 +48,8 @@ pub enum Rule {
     Count,
     /// A restart changes no row.
     Restart,
+    /// Undoing a write equals never having made it.
+    Undo,
     /// A row that did not change keeps its `Arc`.
     RowIdentity,
     /// Without writes after its watermark, a result equals a fresh run at its position.
@@ -88,7 +90,7 @@ fn format_values(values: &[Value]) -> String {
 }
 
 /// A `*` marks a row with pending writes.
-fn format_result(result: &QueryResult) -> String {
+pub(super) fn format_result(result: &QueryResult) -> String {
     let rows = (result.rows.iter()).map(|row| {
         format_values(row.get_values()) + if row.has_pending_writes() { "*" } else { "" }
     });
@@ -230,7 +232,7 @@ impl History {
             self.shown.insert(id, shown);
         }
         (self.previous_writes, self.is_restarted) = (writes, false);
-        Ok(())
+        self.judge_fork()
     }
 }
 
