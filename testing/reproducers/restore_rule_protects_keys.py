@@ -26,13 +26,19 @@ def format_trigger(event, body):
         CREATE TRIGGER follow {event} FOR EACH ROW EXECUTE FUNCTION @follow();"""
 
 
-def create_key_case(schema, insert=INSERT, column="id", contested=("device|0, other|0", "charge", "charge")):
+def format_traces(sql, trace_count=1):
+    """Takes as many values from the sequences as the traces of a replay of `sql` do."""
+    return f"BEGIN; {sql}; ROLLBACK;" * trace_count
+
+
+def create_key_case(schema, insert=INSERT, column="id", contested=("device|0, other|0", "charge", "charge"), trace_count=1):
     """The office's invoice is lost, and the device has created one and charged both. Its replayed invoice gets the office's key,
     and after another writer's invoice its own first key. A physical restore skips values, so each sequence starts again."""
     charges = [confirm("charge", key=f"SELECT {column} FROM @invoices WHERE customer = '{name}'") for name in ("lost", "device")]
+    traces_sql = format_traces(insert.replace(":customer", "'traced'"), trace_count)
     return Case(schema, {"create": insert, "charge": CHARGE.format(column)},
-                [insert.replace(":customer", "'lost'"), confirm("create", customer="device"), *charges], STATE_SQL,
-                ["device|0", "charge", "charge no_row"], [insert.replace(":customer", "'other'")],
+                [traces_sql + insert.replace(":customer", "'lost'"), traces_sql, confirm("create", customer="device"), *charges], STATE_SQL,
+                ["device|0", "charge", "charge no_row"], [traces_sql + insert.replace(":customer", "'other'")],
                 list(contested), reissues_keys=True)
 
 
@@ -66,14 +72,15 @@ KEY_CASES = {
     "code from a trigger": create_key_case(
         TABLE_SQL.format("serial", ", code text UNIQUE") + format_trigger("BEFORE INSERT ON @invoices", f"new.code := {CODE_SQL}"), column="code"),
     "code from a trigger's update": create_key_case(TABLE_SQL.format("serial", ", code text UNIQUE") + format_trigger(
-        "AFTER INSERT ON @invoices", f"UPDATE @invoices SET code = {CODE_SQL} WHERE id = new.id"), column="code",
+        "AFTER INSERT ON @invoices", f"UPDATE @invoices SET code = {CODE_SQL} WHERE id = new.id"), column="code", trace_count=2,
         # The other writer's trigger changes a key, which counts as a deletion.
         contested=["other|0", "create", "charge dependency_rejected", "charge dependency_rejected"]),
     "number that an update takes from a sequence": Case(
         SEQUENCE + TABLE_SQL.format("int", ", number int UNIQUE") + "INSERT INTO @invoices VALUES (1, 'lost'), (2, 'device');"
         + format_trigger("BEFORE UPDATE OF customer ON @invoices", f"new.number := {NEXT_ID}"),
         {"issue": "UPDATE @invoices SET customer = customer WHERE id = :id", "charge": CHARGE.format("number")},
-        ["UPDATE @invoices SET customer = customer WHERE id = 1", confirm("issue", id=2), confirm("charge", key=1)],
+        [format_traces("SELECT nextval('@numbers')") + "UPDATE @invoices SET customer = customer WHERE id = 1", confirm("issue", id=2),
+         confirm("charge", key=2)],
         STATE_SQL, ["device|0, lost|0", "charge"], reissues_keys=True),
     "key through a view": create_use_case(
         "-- rows: one\nUPDATE @invoices SET total = total + :id WHERE id IN (SELECT v.id FROM @view AS v WHERE v.id = :key)",

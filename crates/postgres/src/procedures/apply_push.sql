@@ -9,7 +9,7 @@
 -- `status` is one of these, and `decided_sequence` the last one of the stream that it concerns:
 --   committed                  the next write, if there is one, only needs another transaction
 --   error                      the next write has failed, and must run alone for its error to count
---   needs_serializable         the next write is from a lost history or in doubt
+--   needs_serializable         the next write needs a trace (traces.sql)
 --   behind, previous_behind    the push leaves a gap in this or the previous stream
 --   restore_not_declared       the push is a replay, and no restore is declared
 -- `commits_alone` has an element for each of `examined_ids`. If one of those is exclusive, `has_application_code` asks for a reset of the session.
@@ -29,7 +29,9 @@ DECLARE
     write_count integer := cardinality(mutation_ids);
     decided_count integer := 0;
     start_time timestamptz;
-    is_serializable boolean := current_setting('transaction_isolation') = 'serializable';
+    -- muster.push_writes sets this for its only write: to null for the trace, and then to the trace's result.
+    trace jsonb := checks[1]::jsonb -> 'trace';
+    is_traced boolean := trace IS NOT NULL;
     node_role text := current_setting('role');
     lock_timeout interval := nullif(current_setting('lock_timeout'), '0');
     -- Per element of `examined_ids`.
@@ -123,7 +125,7 @@ BEGIN
             state := states[state_number];
             is_exclusive := state -> 'is_exclusive';
             -- The trials of changed claims replace the transaction's, and find the rows that it has written.
-            is_alone := is_serializable OR commits_alone[state_number]
+            is_alone := is_traced OR commits_alone[state_number]
                 OR is_exclusive AND (write_checks ?| '{recorded_claims,recorded_arguments,first_claims}') IS TRUE;
             EXIT WHEN is_alone AND index > 1;
             IF is_exclusive THEN
@@ -146,11 +148,11 @@ BEGIN
                 write_checks := CASE WHEN known_at_us IS NOT NULL THEN write_checks || jsonb_build_object('known_at_us', known_at_us)
                                      ELSE nullif(write_checks - '{known_epoch, known_lsn, known_commits, is_current}'::text[], '{}') END;
             END IF;
-            IF write_checks ?| '{latest_us,known_at_us}' AND NOT is_serializable THEN
+            IF write_checks ?| '{latest_us,known_at_us}' AND NOT is_traced THEN
                 status := 'needs_serializable';
                 EXIT;
             ELSIF basis IS NOT NULL AND write_checks -> 'latest_us' IS NULL
-                AND (is_serializable OR state ? 'hidden_guards' OR state -> 'has_constraint_guard' = 'true' OR basis -> 'precedes_unshown_guard' = 'true')
+                AND (is_traced OR state ? 'hidden_guards' OR state -> 'has_constraint_guard' = 'true' OR basis -> 'precedes_unshown_guard' = 'true')
             THEN
                 doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id, state ? 'may_follow_skip'));
                 IF state -> 'hidden_guards' ? 'records_versions' AND basis -> 'precedes_unshown_guard' = 'true' THEN
@@ -176,13 +178,19 @@ BEGIN
                         is_in_doubt := true;
                         write_checks := coalesce(write_checks, '{}') || jsonb_build_object('trigger_arguments', trial_numbers);
                     END IF;
-                    IF is_serializable THEN
+                    IF is_traced THEN
                         write_checks := muster.add_seen_time(coalesce(write_checks, '{}'), muster.find_seen_time(basis), is_in_doubt);
                     ELSIF is_in_doubt OR doubts ? 'may_precede_doubt' THEN
                         status := 'needs_serializable';
                         EXIT;
                     END IF;
                 END IF;
+            END IF;
+            IF trace = 'null' THEN
+                PERFORM set_config('muster.trace', muster.trace_write(
+                    mutation_id, arguments[argument_offsets[index] + 1 :], write_checks, push_device_id)::text, true)
+                WHERE write_checks ?| '{latest_us,known_at_us}';
+                RETURN;
             END IF;
 
             BEGIN
@@ -264,10 +272,7 @@ BEGIN
 
     decided_sequence := first_sequence + decided_count - 1;
     PERFORM muster.advance_stream(push_subject, push_device_id, push_stream_id, first_sequence, decided_sequence);
-    -- Each write from a lost history reads the marks, so a new one would conflict with all of them.
-    IF NOT is_serializable THEN
-        PERFORM muster.mark_push();
-    END IF;
+    PERFORM muster.mark_push() WHERE NOT is_traced;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
     IF decided_count > 1 AND code_version <> muster.get_code_version() OR muster.has_changed_state(examined_ids, states, decided_count > 1) THEN
         RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
@@ -275,7 +280,7 @@ BEGIN
     execution_time_s := date_part('epoch', clock_timestamp() - start_time);
 END $$;
 
--- Has the parameters of muster.apply_push, and then whether its only write is from a lost history or in doubt. It commits by
+-- Has the parameters of muster.apply_push, and then whether its only write needs a trace. It commits by
 -- itself: an implicit transaction would wait for the client's Sync message, with its locks held and no timeout running.
 CREATE OR REPLACE PROCEDURE muster.push_writes(
     text, uuid, uuid, uuid, bigint, bigint, bigint, text, bigint[], bigint[], integer[], text[], text[], integer[], uuid[], bigint[],
@@ -283,21 +288,21 @@ CREATE OR REPLACE PROCEDURE muster.push_writes(
     OUT status text, OUT decided_sequence bigint, OUT examined_ids bigint[], OUT commits_alone boolean[],
     OUT has_application_code boolean, OUT execution_time_s double precision)
 LANGUAGE plpgsql AS $$
+DECLARE
+    checks text[] := $13;
 BEGIN
-    -- The write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where
-    -- those are possible. Planning a merge join reads an index without a predicate lock.
     IF is_serializable THEN
         COMMIT;
         SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
-        SET LOCAL plan_cache_mode = force_custom_plan;
-        SET LOCAL enable_seqscan = off;
-        SET LOCAL enable_indexonlyscan = off;
-        SET LOCAL enable_mergejoin = off;
-        SET LOCAL max_parallel_workers_per_gather = 0;
-        SET LOCAL jit = off;
+        PERFORM muster.set_trace_planning();
+        checks[1] := coalesce(checks[1], '{}')::jsonb || '{"trace": null}';
+        PERFORM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, '{}', $10, $11, $12, checks, $14, $15, $16, $17, $18);
+        checks[1] := checks[1]::jsonb || jsonb_build_object('trace', coalesce(nullif(current_setting('muster.trace', true), ''), '{}')::jsonb);
+        ROLLBACK;
+        PERFORM muster.release_session_state(), muster.set_trace_planning();
     END IF;
     SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
-    FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18);
+    FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, checks, $14, $15, $16, $17, $18);
     COMMIT;
 END $$;
 

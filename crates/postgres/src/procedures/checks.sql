@@ -13,6 +13,7 @@
 --   known_commits       the last commit that the device has seen of that epoch and of each later one
 --   known_at_us         a restore has come since, which kept what the device had seen up to this time
 --   is_current          those three are a later write's, for which it only records its versions
+--   trace               what it has read in a run that was rolled back (traces.sql)
 --   keys                the key of each statement's target
 --   is_in_doubt         it may depend on a rejected write, and its device had every commit before known_at_us
 --   has_seen_time       its device had shown every commit before known_at_us

@@ -28,7 +28,9 @@ BEGIN
     RETURN QUERY
     WITH RECURSIVE targets AS MATERIALIZED (
         SELECT to_regclass(statement ->> 'table')::oid AS id, statement ->> 'action' AS action
-        FROM muster.mutations, jsonb_array_elements(statements) AS statement WHERE NOT applies_after_restore),
+        FROM muster.mutations, jsonb_array_elements(statements) AS statement
+        -- A transaction is checked as a whole unless all its calls apply after a restore.
+        WHERE EXISTS (SELECT FROM muster.mutations WHERE NOT applies_after_restore)),
     members (id) AS (
         SELECT id FROM targets WHERE action = 'Insert'
         UNION SELECT oid FROM pg_class
@@ -78,7 +80,7 @@ BEGIN
     END LOOP;
 END $$;
 
--- Records the deletions of an applied `lost_write`, for which the trigger does nothing. `tables` is the result of muster.list_used_tables.
+-- Records the deletions of an applied `lost_write`, for which the trigger does nothing. `tables` is the result of muster.sum_accesses.
 CREATE OR REPLACE FUNCTION muster.record_write_deletions(tables jsonb, lost_write jsonb) RETURNS void LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     INSERT INTO muster.deletions
@@ -92,7 +94,7 @@ CREATE OR REPLACE FUNCTION muster.find_later_deletion(tables jsonb, lost_write j
 BEGIN
     RETURN (
         SELECT min(id::regclass::text) FROM jsonb_to_recordset(tables) AS used (id oid, inserted bigint), muster.list_ancestors(id) AS ancestor_id
-        WHERE CASE WHEN inserted > 0 AND muster.list_natural_key_columns(id) IS NOT NULL THEN
+        WHERE CASE WHEN inserted > 0 AND id >= 16384 AND muster.list_natural_key_columns(id) IS NOT NULL THEN
             NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ancestor_id AND tgname = 'muster_deletion' AND tgenabled = 'A')
             OR EXISTS (SELECT FROM muster.deletions
                        WHERE (table_id = ancestor_id OR table_name = muster.format_relation(ancestor_id))

@@ -138,6 +138,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("sequences.sql")
         + include_str!("deletions.sql")
         + include_str!("version_ages.sql")
+        + include_str!("traces.sql")
         + include_str!("restore_rule.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")

@@ -259,19 +259,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
 EXCEPTION WHEN SQLSTATE 'MU004' THEN
-    checks := checks - 'is_in_doubt';
-    -- The rule of restores comes first, because the predicate locks of the trials would count as the write's.
-    IF checks ? 'lost_at_us' THEN
-        checks := checks - 'has_seen_time' || jsonb_build_object('known_at_us', checks -> 'lost_at_us');
-        BEGIN
-            PERFORM muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
-            RAISE USING ERRCODE = 'MU100';
-        EXCEPTION WHEN SQLSTATE 'MU100' THEN
-            NULL;
-        END;
-    END IF;
-    IF NOT checks ? 'trigger_arguments' OR NOT muster.are_only_stored(mutation_id, arguments, checks -> 'trigger_arguments') THEN
+    IF checks ? 'lost_at_us' OR NOT checks ? 'trigger_arguments' OR NOT muster.are_only_stored(mutation_id, arguments, checks -> 'trigger_arguments') THEN
         RAISE;
     END IF;
-    RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks || '{"is_current": true}', device);
+    RETURN muster.run_checked_mutation(mutation_id, arguments, 0, checks - 'is_in_doubt' || '{"is_current": true}', device);
 END $$;

@@ -1,0 +1,408 @@
+-- Finds the row versions that a write reads. A *trace* runs it alone in a SERIALIZABLE transaction, whose predicate locks name
+-- them, whichever function, trigger, cascade or foreign key took them. That transaction is rolled back. The run that commits
+-- has the ordinary isolation level, and is repeated unless it has read what the trace has.
+--
+-- A trace is a JSON object. It is empty if the write has failed, and otherwise has:
+--   tables                the result of muster.list_used_tables
+--   counts                that of muster.sum_accesses
+--   newer_read_ids        the tables in which it may have read a version that is newer than the write (version_ages.sql)
+--   newer_change_ids      those in which it may have changed one
+--   basis_us              the least result of muster.find_version_basis
+--   rekeyed_ids           the tables in which it has updated a key
+--   versions              per table `id`, the `changed_tids` and the sum of their xids, and that of the other rows of `conditions`
+
+-- A write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where those are
+-- possible. Planning a merge join reads an index without a predicate lock. The run that commits must have the same plans.
+CREATE OR REPLACE FUNCTION muster.set_trace_planning() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    SET LOCAL plan_cache_mode = force_custom_plan;
+    SET LOCAL enable_seqscan = off;
+    SET LOCAL enable_indexonlyscan = off;
+    SET LOCAL enable_mergejoin = off;
+    SET LOCAL max_parallel_workers_per_gather = 0;
+    SET LOCAL jit = off;
+END $$;
+
+-- Per relation of the application that this session has used, its `scans`, and the rows `inserted`, `updated`,
+-- `deleted` and `fetched`.
+CREATE OR REPLACE FUNCTION muster.read_access_counters() RETURNS jsonb LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF NOT current_setting('track_counts')::boolean THEN
+        RAISE configuration_limit_exceeded USING MESSAGE = 'the check of this write needs track_counts = on';
+    END IF;
+    RETURN (
+        SELECT coalesce(jsonb_object_agg(oid, counters), '{}') FROM pg_class, LATERAL (
+            SELECT pg_stat_get_xact_tuples_inserted(oid) AS inserted, pg_stat_get_xact_tuples_updated(oid) AS updated,
+                   pg_stat_get_xact_tuples_deleted(oid) AS deleted, pg_stat_get_xact_numscans(oid) AS scans,
+                   pg_stat_get_xact_tuples_fetched(oid) + CASE relkind WHEN 'i' THEN 0 ELSE pg_stat_get_xact_tuples_returned(oid) END AS fetched
+            OFFSET 0) AS counters
+        WHERE (oid >= 16384 OR oid IN ('pg_largeobject'::regclass, 'pg_largeobject_loid_pn_index'::regclass))
+          AND relkind IN ('r', 'i', 'm') AND relpersistence <> 't' AND inserted + updated + deleted + fetched + scans > 0
+          AND relnamespace NOT IN ('muster'::regnamespace, 'pg_toast'::regnamespace));
+END $$;
+
+-- The counts of each table or index `id` since muster.read_access_counters has returned `old_counters`.
+CREATE OR REPLACE FUNCTION muster.list_accesses(old_counters jsonb)
+RETURNS TABLE (id oid, table_id oid, inserted bigint, updated bigint, deleted bigint, fetched bigint, scans bigint)
+LANGUAGE plpgsql ROWS 10 SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN QUERY
+    SELECT key::oid, coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = key::oid), key::oid),
+           new.inserted - coalesce(old.inserted, 0), new.updated - coalesce(old.updated, 0), new.deleted - coalesce(old.deleted, 0),
+           new.fetched - coalesce(old.fetched, 0), new.scans - coalesce(old.scans, 0)
+    FROM jsonb_each(muster.read_access_counters()),
+         jsonb_to_record(value) AS new (inserted bigint, updated bigint, deleted bigint, fetched bigint, scans bigint),
+         jsonb_to_record(old_counters -> key) AS old (inserted bigint, updated bigint, deleted bigint, fetched bigint, scans bigint)
+    WHERE value IS DISTINCT FROM old_counters -> key;
+END $$;
+
+-- Per table `id`, the rows `inserted`, `updated`, `deleted` and `fetched` since `old_counters`, as a JSON array.
+CREATE OR REPLACE FUNCTION muster.sum_accesses(old_counters jsonb) RETURNS jsonb LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_agg(sums ORDER BY id), '[]') FROM (
+        SELECT table_id AS id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(fetched) AS fetched
+        FROM muster.list_accesses(old_counters) GROUP BY table_id HAVING sum(inserted + updated + deleted + fetched) > 0) AS sums);
+END $$;
+
+-- Per table or sequence that the transaction has used since `old_counters`: the rows `inserted`, `updated`, `deleted` and `fetched`,
+-- the number of `scans`, the `pages` and `tuples` that it has read, and the `unlocked_count` of the rows that it has read without a
+-- predicate lock. `unlocked_counts` replaces that for an index. `is_locked` says that it has one on the table or an index,
+-- `is_whole` that it may have read any row, `is_target` that a statement could change the table, and `is_opaque` that the
+-- table's versions cannot be read, because it is foreign, or the transaction has emptied or altered it.
+CREATE OR REPLACE FUNCTION muster.list_used_tables(old_counters jsonb, unlocked_counts jsonb) RETURNS jsonb
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN (
+        WITH session_locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid = pg_backend_pid()),
+        -- The predicate locks of an earlier transaction outlast it.
+        locks AS (SELECT * FROM session_locks WHERE virtualtransaction IN (SELECT virtualxid FROM session_locks WHERE locktype = 'virtualxid')),
+        uses (id, inserted, updated, deleted, fetched, scans, unlocked_count, page, tuple, is_locked, is_whole, is_target, is_opaque) AS (
+            -- A materialized view and a large object take no predicate lock, and nor does ON CONFLICT. The check of an exclusion
+            -- constraint fetches the new row itself.
+            SELECT table_id, inserted, updated, deleted, fetched, scans, CASE
+                       WHEN unlocked_counts ? id::text THEN (unlocked_counts -> id::text)::bigint
+                       WHEN NOT indisexclusion AND NOT EXISTS (SELECT FROM locks WHERE mode = 'SIReadLock' AND relation = id) THEN fetched
+                       ELSE 0 END,
+                   NULL::integer, NULL::smallint, false, relkind = 'm', false, false
+            FROM muster.list_accesses(old_counters) JOIN pg_class ON oid = id LEFT JOIN pg_index ON indexrelid = id
+            UNION ALL
+            SELECT coalesce(indrelid, relation), 0, 0, 0, 0, 0, 0, CASE relkind WHEN 'r' THEN page END, tuple, mode = 'SIReadLock',
+                   mode = 'SIReadLock' AND locktype = 'relation' AND relkind = 'r', mode = 'RowExclusiveLock', mode = 'AccessExclusiveLock' OR relkind = 'f'
+            FROM locks JOIN pg_class ON oid = relation LEFT JOIN pg_index ON indexrelid = relation
+            WHERE relation >= 16384 AND (mode IN ('SIReadLock', 'RowExclusiveLock', 'AccessExclusiveLock') OR relkind IN ('f', 'S')))
+        SELECT coalesce(jsonb_agg(used), '[]') FROM (
+            SELECT id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(fetched) AS fetched,
+                   sum(scans) AS scans, sum(unlocked_count) AS unlocked_count,
+                   array_agg(page) FILTER (WHERE page IS NOT NULL AND tuple IS NULL) AS pages,
+                   array_agg(format('(%s,%s)', page, tuple)) FILTER (WHERE tuple IS NOT NULL) AS tuples,
+                   bool_or(is_locked) AS is_locked, bool_or(is_whole) AS is_whole, bool_or(is_target) AS is_target, bool_or(is_opaque) AS is_opaque
+            FROM uses JOIN pg_class ON oid = id
+            WHERE relkind IN ('r', 'm', 'f', 'S') AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace
+            GROUP BY id ORDER BY id) AS used);
+END $$;
+
+-- ON CONFLICT takes no predicate lock, so this reads the rows with which the inserts of `statements` can conflict.
+-- Otherwise their whole tables would count as read. The result has an element for each read, with the id of its index.
+CREATE OR REPLACE FUNCTION muster.read_conflicting_rows(statements jsonb, arguments text[], OUT index_ids oid[])
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    index_id oid;
+    query text;
+BEGIN
+    PERFORM muster.check_node_role();
+    FOR index_id, query IN
+        SELECT indexrelid, format('SELECT FROM %s WHERE %s AND %s', indrelid::regclass, coalesce(pg_get_expr(indpred, indrelid), 'true'),
+                                  string_agg(format('%I = %L', attname, inserted_values ->> attname), ' AND '))
+        FROM jsonb_array_elements(statements) AS statement, muster.list_inserted_values(statement, arguments) AS inserted_values, pg_index
+        JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0 : indnkeyatts - 1])
+        WHERE statement -> 'has_conflict_clause' = 'true' AND indrelid = to_regclass(statement ->> 'table') AND indisunique AND indexprs IS NULL
+        GROUP BY statement, indexrelid HAVING bool_and(inserted_values ? attname)
+    LOOP
+        EXECUTE query;
+        index_ids := index_ids || index_id;
+    END LOOP;
+EXCEPTION WHEN insufficient_privilege OR data_exception OR undefined_function THEN
+    NULL;
+END $$;
+
+-- Has the result of muster.run_mutation, and fires the write's deferred triggers. `effect` is that of muster.measure_mutation.
+CREATE OR REPLACE FUNCTION muster.run_traced_statements(
+    mutation_id bigint, arguments text[], checks jsonb, device uuid, OUT no_row_reason text, OUT effect jsonb)
+LANGUAGE plpgsql AS $$
+DECLARE
+    node_role text := current_setting('role');
+BEGIN
+    PERFORM set_config('muster.is_lost_write', 'on', true) WHERE NOT checks ? 'has_seen_time' OR checks ? 'lost_at_us';
+    checks := checks - '{rejected_writes,recorded_arguments,recorded_claims}'::text[];
+    IF checks ? 'effect' THEN
+        SELECT * INTO no_row_reason, effect FROM muster.measure_mutation(mutation_id, arguments, 0, checks);
+    ELSE
+        no_row_reason := muster.run_new_mutation(mutation_id, arguments, 0, checks, device);
+    END IF;
+    IF no_row_reason IS NULL THEN
+        SET CONSTRAINTS ALL IMMEDIATE;
+        PERFORM set_config('role', node_role, true);
+    END IF;
+END $$;
+
+-- Runs the write. Returns the `tables` and the `counts` of its trace, or NULL if a statement has found no row.
+CREATE OR REPLACE FUNCTION muster.run_with_locks(mutation_id bigint, arguments text[], checks jsonb, device uuid, unlocked_counts jsonb)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    old_counters jsonb := muster.read_access_counters();
+BEGIN
+    IF (muster.run_traced_statements(mutation_id, arguments, checks, device)).no_row_reason IS NOT NULL THEN
+        RETURN NULL;
+    END IF;
+    RETURN jsonb_build_object('counts', muster.sum_accesses(old_counters), 'tables', muster.list_used_tables(old_counters, unlocked_counts));
+END $$;
+
+-- Runs the write and rolls it back. Returns by index the number of rows that ON CONFLICT has fetched, or NULL if there is none.
+-- PostgreSQL counts the rows of a bitmap scan for the table. `read_index_ids` is the result of muster.read_conflicting_rows.
+CREATE OR REPLACE FUNCTION muster.count_unlocked_reads(
+    mutation_id bigint, arguments text[], checks jsonb, device uuid, read_index_ids oid[], OUT unlocked_counts jsonb)
+LANGUAGE plpgsql AS $$
+DECLARE
+    old_counters jsonb := muster.read_access_counters();
+BEGIN
+    SET LOCAL enable_indexscan = off;
+    SET LOCAL enable_bitmapscan = on;
+    PERFORM muster.run_traced_statements(mutation_id, arguments, checks, device);
+    SET LOCAL enable_indexscan = on;
+    SELECT jsonb_object_agg(id, unlocked_count) INTO unlocked_counts
+    FROM muster.list_accesses(old_counters) JOIN pg_index ON indexrelid = id,
+         LATERAL (SELECT fetched - coalesce(cardinality(array_positions(read_index_ids, id)), 0)) AS counts (unlocked_count)
+    WHERE indisunique AND unlocked_count > 0;
+    RAISE USING ERRCODE = 'MU100';
+EXCEPTION WHEN SQLSTATE 'MU100' THEN
+    RETURN;
+END $$;
+
+-- Being VOLATILE, it sees the changes of the write.
+CREATE OR REPLACE FUNCTION muster.has_row_now(table_id regclass, condition text, OUT is_found boolean) LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s WHERE %s)', table_id, condition) INTO is_found;
+END $$;
+
+-- Inspects the rows of `table_id` that meet `condition`, as they were before the write: whether one is newer than it, whether it
+-- has changed such a one, which it has changed, and how many of those had values in `key_columns` that no row has now.
+-- `basis_us` is the least result of muster.find_version_basis. The sums are those of the xids of the changed and the other rows.
+-- `key_columns` is NULL if the write has changed no row of the table. The xmax of a changed row is recent, or a MultiXact.
+CREATE OR REPLACE FUNCTION muster.inspect_rows(
+    table_id regclass, condition text, key_columns name[], lost_write jsonb, OUT has_newer_row boolean, OUT has_newer_change boolean,
+    OUT changed_tids text, OUT changed_count bigint, OUT lost_key_count bigint, OUT basis_us bigint, OUT changed_sum numeric, OUT unchanged_sum numeric)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    backup record := muster.find_backup_xids(table_id, muster.get_shared_time(lost_write));
+BEGIN
+    EXECUTE format($sql$
+        SELECT bool_or(basis_us IS NULL) IS TRUE, bool_or(basis_us IS NULL AND changed_count > 0) IS TRUE,
+               string_agg(changed_tids, ','), coalesce(sum(changed_count), 0), coalesce(sum(lost_key_count), 0), min(basis_us),
+               coalesce(sum(changed_count * number), 0), coalesce(sum((row_count - changed_count) * number), 0) FROM (
+            SELECT muster.find_version_basis(row_xid, $1, $2, $5, $6, $7) AS basis_us, row_xid::text::numeric AS number,
+                   count(*) AS row_count, count(key_condition) AS changed_count,
+                   string_agg('"' || row_tid || '"', ',') FILTER (WHERE key_condition IS NOT NULL) AS changed_tids,
+                   count(*) FILTER (WHERE CASE WHEN key_condition <> '' THEN NOT muster.has_row_now($1, key_condition) END) AS lost_key_count
+            FROM (SELECT xmin AS row_xid, ctid AS row_tid, CASE
+                      WHEN NOT ($3 AND xmax <> 0 AND (age(xmax) <= $4 OR mxid_age(xmax) BETWEEN 1 AND 1000000)) THEN NULL
+                      WHEN NOT muster.has_row_now($1, format('ctid = %%L', ctid)) THEN concat_ws(' AND ', NULL%s) END AS key_condition
+                  FROM ONLY %s WHERE %s OFFSET 0) AS versions
+            GROUP BY row_xid OFFSET 0) AS transactions $sql$,
+        (SELECT string_agg(format($sql$, %L || coalesce(' = ' || quote_literal(%I), ' IS NULL')$sql$, quote_ident(name), name), '')
+         FROM unnest(key_columns) AS name), table_id, condition)
+    INTO has_newer_row, has_newer_change, changed_tids, changed_count, lost_key_count, basis_us, changed_sum, unchanged_sum
+    USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid), backup.marked_xid, backup.finished_xid, backup.loaded_xid;
+END $$;
+
+-- The updates and deletions of `statements` whose arguments give the whole key, with the `condition` for that row.
+CREATE OR REPLACE FUNCTION muster.list_keyed_targets(statements jsonb, arguments text[]) RETURNS TABLE (table_id oid, condition text)
+LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN
+    RETURN QUERY
+    SELECT to_regclass(statement ->> 'table')::oid, muster.format_condition(key)
+    FROM jsonb_array_elements(statements) AS statement, muster.create_key(statement, arguments) AS key
+    WHERE statement ->> 'action' IN ('Update', 'Delete') AND statement -> 'has_unknown_targets' = 'false' AND key = jsonb_strip_nulls(key);
+END $$;
+
+-- Completes the result of muster.run_with_locks. Being STABLE, it has the snapshot from before the write if both are called in
+-- one statement. `targets` has the rows of muster.list_keyed_targets. A table counts as newer if it must read more than its last
+-- `page_count_min` pages, and cannot within `timeout`.
+CREATE OR REPLACE FUNCTION muster.inspect_trace(trace jsonb, targets jsonb, lost_write jsonb, page_count_min integer, timeout interval) RETURNS jsonb
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    range_sql CONSTANT text := 'ctid >= ''(%s,0)'' AND ctid < ''(%s,0)''';
+    chunk_page_count CONSTANT integer := 256;
+    deadline timestamptz := clock_timestamp() + timeout;
+    used record;
+    key_columns name[];
+    conditions text[];
+    inspected record;
+    whole record;
+    chunk record;
+    page_count bigint;
+    end_page bigint;
+    reads_other_rows boolean;
+    newer_read_ids oid[] := '{}';
+    newer_change_ids oid[] := '{}';
+    rekeyed_ids oid[] := '{}';
+    versions jsonb := '[]';
+    basis_us bigint;
+BEGIN
+    PERFORM muster.check_node_role();
+    FOR used IN
+        SELECT * FROM jsonb_to_recordset(trace -> 'tables') AS tables (
+            id oid, updated bigint, deleted bigint, fetched bigint, scans bigint, unlocked_count bigint, pages bigint[], tuples tid[],
+            is_whole boolean, is_opaque boolean)
+        WHERE is_opaque OR is_whole OR scans + fetched > 0 OR pages IS NOT NULL OR tuples IS NOT NULL
+    LOOP
+        IF used.is_opaque OR NOT has_table_privilege(used.id, 'SELECT') THEN
+            newer_read_ids := newer_read_ids || used.id;
+            newer_change_ids := newer_change_ids || used.id;
+            CONTINUE;
+        END IF;
+        key_columns := CASE WHEN used.updated > 0 AND used.id >= 16384 THEN muster.list_reissuable_columns(used.id, lost_write)
+                            WHEN used.updated + used.deleted > 0 THEN '{}' END;
+        -- A statement with a key depends on no other row of its target, whichever the planner's index makes it visit.
+        conditions := ARRAY(SELECT condition FROM jsonb_to_recordset(targets) AS keyed (table_id oid, condition text) WHERE table_id = used.id);
+        IF used.scans BETWEEN 1 AND cardinality(conditions) THEN
+            conditions := ARRAY[array_to_string(conditions, ' OR ')];
+            SELECT false, 0 INTO used.is_whole, used.unlocked_count;
+        ELSE
+            conditions := ARRAY(SELECT format('ctid = ANY (%L)', used.tuples) WHERE used.tuples IS NOT NULL
+                                UNION ALL SELECT format(range_sql, page, page + 1) FROM unnest(used.pages) AS page);
+        END IF;
+        SELECT bool_or(has_newer_row) IS TRUE AS has_newer_row, bool_or(has_newer_change) IS TRUE AS has_newer_change,
+               string_agg(changed_tids, ',') AS changed_tids, coalesce(sum(changed_count), 0) AS changed_count,
+               coalesce(sum(lost_key_count), 0) AS lost_key_count, min(result.basis_us) AS basis_us,
+               coalesce(sum(changed_sum), 0) AS changed_sum, coalesce(sum(unchanged_sum), 0) AS unchanged_sum INTO inspected
+        FROM unnest(conditions) AS condition, muster.inspect_rows(used.id, condition, key_columns, lost_write) AS result;
+        -- Each change needs a fetch, so without further ones the other rows of a locked page or table are unread.
+        reads_other_rows := used.fetched > used.updated + used.deleted;
+        IF NOT inspected.has_newer_change AND (used.is_whole OR used.unlocked_count > 0) THEN
+            page_count := pg_relation_size(used.id) / current_setting('block_size')::integer;
+            end_page := page_count;
+            SELECT false AS has_newer_row, NULL::text AS changed_tids, 0::bigint AS changed_count, 0::bigint AS lost_key_count,
+                   0::numeric AS changed_sum, 0::numeric AS unchanged_sum INTO whole;
+            WHILE end_page > 0 AND NOT inspected.has_newer_change LOOP
+                chunk := muster.inspect_rows(used.id, format(range_sql, greatest(end_page - chunk_page_count, 0), end_page), key_columns, lost_write);
+                end_page := end_page - chunk_page_count;
+                inspected.has_newer_change := chunk.has_newer_change
+                    OR end_page > 0 AND page_count - end_page >= page_count_min AND clock_timestamp() > deadline;
+                inspected.basis_us := least(inspected.basis_us, chunk.basis_us);
+                SELECT whole.has_newer_row OR chunk.has_newer_row, nullif(concat_ws(',', whole.changed_tids, chunk.changed_tids), ''),
+                       whole.changed_count + chunk.changed_count, whole.lost_key_count + chunk.lost_key_count,
+                       whole.changed_sum + chunk.changed_sum, whole.unchanged_sum + chunk.unchanged_sum
+                INTO whole.has_newer_row, whole.changed_tids, whole.changed_count, whole.lost_key_count, whole.changed_sum, whole.unchanged_sum;
+                EXIT WHEN whole.has_newer_row AND used.is_whole AND key_columns IS NULL;
+            END LOOP;
+            SELECT whole.changed_tids, whole.lost_key_count, whole.changed_sum INTO inspected.changed_tids, inspected.lost_key_count, inspected.changed_sum;
+            -- A row that was read without a lock and not changed can be any.
+            IF used.is_whole OR whole.changed_count - inspected.changed_count < used.unlocked_count THEN
+                SELECT whole.has_newer_row, whole.unchanged_sum, '{true}' INTO inspected.has_newer_row, inspected.unchanged_sum, conditions;
+            END IF;
+        END IF;
+        IF inspected.has_newer_change THEN
+            newer_change_ids := newer_change_ids || used.id;
+        END IF;
+        IF inspected.has_newer_change OR inspected.has_newer_row AND reads_other_rows THEN
+            newer_read_ids := newer_read_ids || used.id;
+            reads_other_rows := false;
+        END IF;
+        IF inspected.lost_key_count > 0 THEN
+            rekeyed_ids := rekeyed_ids || used.id;
+        END IF;
+        basis_us := least(basis_us, inspected.basis_us);
+        CONTINUE WHEN inspected.has_newer_change;
+        versions := versions || jsonb_build_object(
+            'id', used.id, 'changed_tids', '{' || inspected.changed_tids || '}', 'changed_sum', inspected.changed_sum,
+            'conditions', CASE WHEN reads_other_rows THEN conditions END, 'unchanged_sum', inspected.unchanged_sum);
+    END LOOP;
+    RETURN trace || jsonb_build_object('newer_read_ids', newer_read_ids::text, 'newer_change_ids', newer_change_ids::text,
+                                       'rekeyed_ids', rekeyed_ids::text, 'versions', versions, 'basis_us', basis_us);
+END $$;
+
+-- The trace of a write. Its transaction is SERIALIZABLE, and must be rolled back.
+CREATE OR REPLACE FUNCTION muster.trace_write(mutation_id bigint, arguments text[], checks jsonb, device uuid) RETURNS jsonb
+LANGUAGE plpgsql AS $$
+DECLARE
+    mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
+    is_checked boolean := muster.is_checked(checks, mutation.applies_after_restore);
+    lost_write jsonb := muster.describe_lost_write(checks, device);
+    targets jsonb := (SELECT jsonb_agg(target) FROM muster.list_keyed_targets(mutation.statements, arguments) AS target);
+    read_index_ids oid[] := muster.read_conflicting_rows(mutation.statements, arguments);
+    unlocked_counts jsonb;
+    trace jsonb;
+BEGIN
+    LOOP
+        BEGIN
+            SELECT muster.inspect_trace(muster.run_with_locks(mutation_id, arguments, checks, device, unlocked_counts), targets, lost_write,
+                                        CASE WHEN is_checked THEN 4096 ELSE 0 END, CASE WHEN is_checked THEN interval '3 s' ELSE '0' END)
+            INTO trace;
+            RAISE USING ERRCODE = 'MU100';
+        EXCEPTION WHEN SQLSTATE 'MU100' THEN
+            NULL;
+        END;
+        -- A fetch that no lock accounts for is a second read of one row, or is that of ON CONFLICT beside another use of its index.
+        EXIT WHEN unlocked_counts IS NOT NULL OR NOT EXISTS (
+            SELECT FROM jsonb_to_recordset(trace -> 'tables') AS used (
+                id oid, fetched bigint, scans bigint, tuples tid[], is_locked boolean, is_whole boolean, is_target boolean)
+            WHERE is_target AND is_locked AND NOT is_whole AND fetched > coalesce(cardinality(tuples), 0)
+              AND (mutation.statements @> '[{"has_conflict_clause": true}]' OR muster.get_cached_state(mutation_id) -> 'is_exclusive' = 'true')
+              AND scans > (SELECT count(*) FROM jsonb_to_recordset(targets) AS keyed (table_id oid) WHERE table_id = id));
+        unlocked_counts := muster.count_unlocked_reads(mutation_id, arguments, checks, device, read_index_ids);
+        EXIT WHEN unlocked_counts IS NULL;
+    END LOOP;
+    RETURN coalesce(trace, '{}');
+EXCEPTION
+WHEN lock_not_available OR deadlock_detected OR insufficient_resources THEN
+    RAISE;
+WHEN OTHERS OR assert_failure THEN
+    RETURN '{}';
+END $$;
+
+-- Locks the rows that a trace has changed. Returns whether they still have the `versions` of that trace.
+CREATE OR REPLACE FUNCTION muster.lock_changed_rows(versions jsonb) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    traced record;
+    xid_sum numeric;
+BEGIN
+    PERFORM muster.check_node_role();
+    FOR traced IN SELECT * FROM jsonb_to_recordset(versions) AS tables (id oid, changed_tids tid[], changed_sum numeric) WHERE changed_tids IS NOT NULL LOOP
+        EXECUTE format('SELECT sum(xmin::text::numeric) FROM (SELECT xmin FROM ONLY %s WHERE ctid = ANY ($1) %s) AS changed', traced.id::regclass,
+                       CASE WHEN has_any_column_privilege(traced.id, 'UPDATE') THEN 'FOR NO KEY UPDATE' END)
+        INTO xid_sum USING traced.changed_tids;
+        IF xid_sum IS DISTINCT FROM traced.changed_sum THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- Whether the rows that a trace has only read still have its `versions`, after the write has run.
+CREATE OR REPLACE FUNCTION muster.has_unchanged_rows(versions jsonb) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    traced record;
+    xid_sum numeric;
+BEGIN
+    PERFORM muster.check_node_role();
+    FOR traced IN SELECT * FROM jsonb_to_recordset(versions) AS tables (id oid, conditions text[], unchanged_sum numeric) WHERE conditions <> '{}' LOOP
+        -- A visible row whose transaction is still running is this transaction's.
+        EXECUTE format(
+            'SELECT coalesce(sum(row_xid::text::numeric), 0) FROM (%s) AS unchanged (row_xid)
+             WHERE CASE WHEN age(row_xid) BETWEEN -1000000 AND $1 THEN pg_xact_status(muster.extend_xid(row_xid)::text::xid8) <> ''in progress'' ELSE true END',
+            (SELECT string_agg(format('SELECT xmin FROM ONLY %s WHERE %s', traced.id::regclass, condition), ' UNION ALL ') FROM unnest(traced.conditions) AS condition))
+        INTO xid_sum USING age(pg_current_xact_id()::xid);
+        IF xid_sum <> traced.unchanged_sum THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- Makes the node repeat the write and its trace.
+CREATE OR REPLACE FUNCTION muster.repeat_trace() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE serialization_failure USING MESSAGE = 'the rows of the write have changed during its check', CONSTRAINT = 'muster_wait';
+END $$;
