@@ -160,7 +160,7 @@ def list_statements(statement: str) -> list[str]:
 # check_visit and edit_form have no declaration, so their writes must commit alone.
 DECLARATIONS = {"count_change": [name for name, sql in DEVICE_STATEMENTS.items() if sql.startswith("UPDATE jobs")], "raise_revision": ["edit_memos"]}
 MUTATIONS = {name: "".join(f"-- shared transaction: {function}\n" for function, names in DECLARATIONS.items() if name in names)
-             + "-- access: public\n" + ";\n".join(list_statements(f"-- else reject: {REJECTION_CODES[name]}\n{sql}" if name in REJECTION_CODES else sql))
+             + "-- no version: count_change, check_visit\n-- access: public\n" + ";\n".join(list_statements(f"-- else reject: {REJECTION_CODES[name]}\n{sql}" if name in REJECTION_CODES else sql))
              for name, sql in DEVICE_STATEMENTS.items()}
 
 

@@ -45,7 +45,7 @@ def trigger_casts_the_difference_to_a_domain(cluster, has_trigger):
 
 def constraints_of_arguments_reject_no_independent_write(cluster, has_trigger):
     columns = "ADD amount positive, ADD size int CHECK (size > 4)" if has_trigger else "ADD amount int, ADD size int"
-    mutations = {"resize_note": f"UPDATE notes SET amount = :amount, size = :size {OWN_ROW}"}
+    mutations = {"resize_note": f"-- no version: check_revision\nUPDATE notes SET amount = :amount, size = :size {OWN_ROW}"}
     cluster.start(SCHEMA.format(body="NULL") + f"ALTER TABLE notes {columns}, ADD CHECK (size < 100);", QUERIES, mutations)
     device = cluster.open_device("notes")
     device.set_online(False)

@@ -29,14 +29,15 @@ CREATE TRIGGER record_closure AFTER UPDATE OF status ON jobs FOR EACH ROW EXECUT
 """
 QUERIES = {table: f"SELECT id, {columns} FROM {table} WHERE owner_id = :auth_owner_id ORDER BY id"
            for table, columns in (("notes", "revision, body"), ("memos", "revision, body"), ("jobs", "status, priority"))}
+DECLARATION = "-- no version: set_updated_at, record_closure\n"
 MUTATIONS = {
     "call": "SELECT edit_note(:id, :auth_owner_id, :value, 'device')",
     "edit_memo": f"UPDATE memos SET body = 'device' {OWN_ROW} AND revision = :value",
     "edit_note": f"UPDATE notes SET body = 'device', revision = revision + 1 {OWN_ROW} AND revision = :value",
     "create_note": "INSERT INTO notes (id, owner_id, revision) VALUES (:id::int + 1000, :auth_owner_id, :value)",
     "edit_new_note": "UPDATE notes SET revision = revision + 1 WHERE id = :id::int + 1000 AND owner_id = :auth_owner_id AND revision = :value",
-    "close_job": f"UPDATE jobs SET status = :value {OWN_ROW} AND status = 'open'",
-    "set_priority": f"UPDATE jobs SET priority = :value {OWN_ROW}",
+    "close_job": f"{DECLARATION}UPDATE jobs SET status = :value {OWN_ROW} AND status = 'open'",
+    "set_priority": f"{DECLARATION}UPDATE jobs SET priority = :value {OWN_ROW}",
     "edit_locked_row": f"UPDATE locks SET body = :value {OWN_ROW}",
 }
 EDIT_NOTE, EDIT_MEMO = "UPDATE notes SET revision = 2 WHERE id = {1}", "UPDATE memos SET body = 'office' WHERE id = {1}"

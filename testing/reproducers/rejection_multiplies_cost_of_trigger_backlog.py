@@ -6,4 +6,4 @@ Control: no write is rejected.
 from harness import run_reproducer
 from trial_cost_support import check_call_count
 
-run_reproducer(lambda cluster, has_trigger: check_call_count(cluster, has_trigger, "SELECT", calls_per_write_max=4))
+run_reproducer(lambda cluster, has_trigger: check_call_count(cluster, has_trigger, "SELECT"))

@@ -28,7 +28,7 @@ QUERIES = {"notes": "SELECT id, revision, read_after_lock(body) AS body FROM not
 MUTATIONS = {"call_edit": "SELECT edit_note(:auth_owner_id, :id, :seen, :body)",
              "store_edit": f"UPDATE notes SET body = :body, revision = :seen + 1 {OWN_ROW}",
              "touch_note": f"UPDATE notes SET revision = revision {OWN_ROW}",
-             "set_counter": f"UPDATE counters SET value = :value {OWN_ROW}"}
+             "set_counter": f"-- no version: keep_row\nUPDATE counters SET value = :value {OWN_ROW}"}
 
 
 def check_edits(cluster, has_trigger, mutation, touches_note=False):

@@ -28,8 +28,8 @@ QUERIES = {"jobs": "SELECT id, title FROM jobs WHERE owner_id = :auth_owner_id O
 MUTATIONS = {"edit_job": f"UPDATE jobs SET {', '.join(f'{name} = :{name}' for name in VALUES)} {OWN_ROW}"}
 
 
-def check_call_count(cluster, has_trigger, office_sql, calls_per_write_max):
-    cluster.start(SCHEMA, QUERIES, MUTATIONS)
+def check_call_count(cluster, has_trigger, office_sql, declaration=""):
+    cluster.start(SCHEMA, QUERIES, {name: declaration + sql for name, sql in MUTATIONS.items()})
     cluster.wait_for_value("SELECT max(marked_at) > min(marked_at) + '1 s' FROM muster.position_times", "t")
     device = cluster.open_device("jobs")
     device.set_online(False)
@@ -39,5 +39,5 @@ def check_call_count(cluster, has_trigger, office_sql, calls_per_write_max):
     device.set_online(True)
     assert len(wait_for_verdicts(device)) == has_trigger, device.get_rejections()
     call_count = int(cluster.run_sql("SELECT last_value FROM most_calls"))
-    require_promise(call_count <= calls_per_write_max, f"the trigger has run {call_count} times for one write")
+    require_promise(call_count == 1, f"the trigger has run {call_count} times for one write")
     require_promise(cluster.run_sql("SELECT is_called FROM dynamic_calls") == "f", "a statement was planned anew, outside the mutation's function")

@@ -1,7 +1,7 @@
 """The edit after a rejected one overwrites no other writer if a trigger compares its version with another table's.
 
 Each trigger publishes a draft only if the draft has the published revision, and otherwise writes that row's old values. The
-trigger of `uses` only subtracts its argument, so its writes are applied although the office has changed the stock.
+trigger of `uses` is declared, so its writes are applied although the office has changed the stock.
 Control: the office edits nothing and every write is valid, so each is applied.
 """
 
@@ -32,7 +32,7 @@ CREATE TRIGGER publish AFTER UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION pub
 """ for table, (revision, action, condition) in FORMS.items())
 MUTATIONS = {
     **{table: f"UPDATE {table} SET body = :body, seen = :seen {OWN_ROW}" for table in FORMS},
-    "use_stock": "INSERT INTO uses (id, owner_id, amount) VALUES (:id, :auth_owner_id, :amount)",
+    "use_stock": "-- no version: take_stock\nINSERT INTO uses (id, owner_id, amount) VALUES (:id, :auth_owner_id, :amount)",
 }
 
 

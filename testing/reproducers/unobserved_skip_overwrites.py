@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(not wrong_names, f"the text is wrong after {', '.join(wrong_names)}")
 
 
-run_reproducer(check, known_failure="the text is wrong after by_case, by_condition, by_conflict, by_maximum")
+run_reproducer(check)

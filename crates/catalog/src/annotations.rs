@@ -44,6 +44,7 @@ const DEFAULT_PREFIX: &str = "default ";
 pub(crate) const SPARE_ROWS: &str = "spare rows";
 pub(crate) const AFTER_RESTORE: &str = "after restore";
 pub(crate) const SHARED_TRANSACTION: &str = "shared transaction";
+pub(crate) const NO_VERSION: &str = "no version";
 pub(crate) const UNRESTRICTED: &str = "unrestricted";
 pub(crate) const REPLACES_POLICIES: &str = "replaces policies";
 
@@ -68,6 +69,8 @@ pub(crate) struct Annotations {
     pub after_restore_line: Option<usize>,
     /// These functions give the right result although several writes of a device share a transaction.
     pub shared_functions: NameList,
+    /// These functions compare no version, and change none outside the row of their trigger.
+    pub versionless_functions: NameList,
     /// The line of each `-- rows:`, and how many rows the statement after it may affect.
     pub row_counts: Vec<(usize, DeclaredRows)>,
     /// The line of each `-- else reject:`, and the code with which the statement after it rejects a write.
@@ -165,9 +168,15 @@ impl Annotations {
             .for_each(|(_, line)| *line = None);
     }
 
-    fn list_names_mut(&mut self) -> [&mut NameList; 5] {
-        let Self { keys, inputs, unrestricted, replaced_policies, shared_functions, .. } = self;
-        [keys, inputs, unrestricted, replaced_policies, shared_functions]
+    fn list_names_mut(&mut self) -> [&mut NameList; 6] {
+        [
+            &mut self.keys,
+            &mut self.inputs,
+            &mut self.unrestricted,
+            &mut self.replaced_policies,
+            &mut self.shared_functions,
+            &mut self.versionless_functions,
+        ]
     }
 
     fn from_comments(comments: Vec<Comment>, name_line: usize) -> Result<Self> {
@@ -253,7 +262,7 @@ impl Annotations {
                     annotations.spare_count = Some(count.into());
                     continue;
                 }
-                SHARED_TRANSACTION
+                SHARED_TRANSACTION | NO_VERSION
                     if parse_names(value).is_some_and(|names| {
                         names.iter().any(|name| !matches!(name.len(), 1 | 2))
                     }) =>
@@ -262,6 +271,7 @@ impl Annotations {
                     return Err(Problem::new(line, message, "muster check prints their names"));
                 }
                 SHARED_TRANSACTION => &mut annotations.shared_functions,
+                NO_VERSION => &mut annotations.versionless_functions,
                 INPUTS => &mut annotations.inputs,
                 KEYS => &mut annotations.keys,
                 UNRESTRICTED => &mut annotations.unrestricted,
@@ -329,7 +339,7 @@ impl Comment {
         let (prefix, text) = self.text.trim_start().split_at_checked(DEFAULT_PREFIX.len())?;
         let key = text.split_once(':')?.0.trim().to_lowercase();
         let is_default = prefix.eq_ignore_ascii_case(DEFAULT_PREFIX) && !self.is_block;
-        let keys = [ROLE, KEYS, INPUTS, UNRESTRICTED, SHARED_TRANSACTION];
+        let keys = [ROLE, KEYS, INPUTS, UNRESTRICTED, SHARED_TRANSACTION, NO_VERSION];
         (is_default && keys.contains(&key.as_str())).then_some(text)
     }
 
@@ -348,6 +358,7 @@ impl Comment {
             ELSE_REJECT,
             AFTER_RESTORE,
             SHARED_TRANSACTION,
+            NO_VERSION,
         ];
         if let Some((word, value)) = self.text.split_once(':').filter(|_| !self.is_block)
             && let Some(key) = keys.into_iter().find(|key| word.trim().eq_ignore_ascii_case(key))
@@ -377,6 +388,8 @@ impl Comment {
                 ROWS => ROW_COUNTS.iter().any(|(candidate, _)| *candidate == value),
                 AFTER_RESTORE => strsim::osa_distance(value, "apply") <= 1,
                 SPARE_ROWS => value.parse::<u64>().is_ok(),
+                // "no version check" is an ordinary phrase.
+                NO_VERSION => has_colon && parse_names(value).is_some(),
                 ELSE_REJECT => {
                     !value.is_empty()
                         && !value.contains(is_separator)

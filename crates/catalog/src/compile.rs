@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::access::{AccessDeclarations, ClaimKeys, References};
-use crate::annotations::{AFTER_RESTORE, Annotations, ELSE_REJECT, SHARED_TRANSACTION};
+use crate::annotations::{AFTER_RESTORE, Annotations, ELSE_REJECT, NO_VERSION, SHARED_TRANSACTION};
 use crate::composition::{
     CompiledComposition, compile_composed_query, has_converted_using_column, may_need_composition,
     qualify_names,
@@ -185,6 +185,10 @@ impl<'a> Compiler<'a> {
             }
             if !plan.shared_functions.is_empty() {
                 let declaration = json!((plan.id, SHARED_TRANSACTION, &plan.shared_functions));
+                ids.push(hash_bytes(declaration.to_string().as_bytes()));
+            }
+            if !plan.versionless_functions.is_empty() {
+                let declaration = json!((plan.id, NO_VERSION, &plan.versionless_functions));
                 ids.push(hash_bytes(declaration.to_string().as_bytes()));
             }
             let codes =
@@ -509,6 +513,7 @@ impl<'a> Compiler<'a> {
         let mut identity = mutation.plan.clone();
         identity.applies_after_restore = false;
         identity.shared_functions.clear();
+        identity.versionless_functions.clear();
         for statement in &mut identity.statements {
             statement.predictions.clear();
             statement.default_assignments.clear();

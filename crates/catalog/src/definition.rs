@@ -6,7 +6,9 @@ use muster_plan::{Parameter, QualifiedName, Type};
 use sqlparser::tokenizer::Token;
 
 use crate::access::{Access, AccessRules, check_row_security};
-use crate::annotations::{AFTER_RESTORE, Annotations, ELSE_REJECT, ROWS, SHARED_TRANSACTION};
+use crate::annotations::{
+    AFTER_RESTORE, Annotations, ELSE_REJECT, NO_VERSION, ROWS, SHARED_TRANSACTION,
+};
 use crate::binder::Relation;
 use crate::diagnostic::{Problem, Result};
 use crate::source::{DefinitionSource, StatementText, split_statements};
@@ -156,6 +158,7 @@ impl ParsedDefinition {
         for (key, line) in [
             (AFTER_RESTORE, self.annotations.after_restore_line),
             (SHARED_TRANSACTION, self.annotations.shared_functions.find_first_line()),
+            (NO_VERSION, self.annotations.versionless_functions.find_first_line()),
         ] {
             if let Some(line) = line.filter(|_| is_query) {
                 let message = format!("\"-- {key}:\" has no effect on a query");

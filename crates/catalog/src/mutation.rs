@@ -166,6 +166,7 @@ pub(crate) fn compile_mutation<'a>(
         policy_role,
         applies_after_restore: definition.annotations.after_restore_line.is_some(),
         shared_functions: definition.annotations.shared_functions.list_sorted_names(),
+        versionless_functions: definition.annotations.versionless_functions.list_sorted_names(),
         calls: Vec::new(),
     };
     device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;

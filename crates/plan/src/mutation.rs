@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DefinitionId, Expr, Name, Parameter, QualifiedName, RowScope, Table, Type, Value};
+use crate::{DefinitionId, Expr, Name, Parameter, QualifiedName, RowScope, Table, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MutationPlan {
@@ -19,27 +19,23 @@ pub struct MutationPlan {
     /// The names of `-- shared transaction:`, each possibly after its schema. The id does not cover them either.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shared_functions: Vec<Vec<String>>,
+    /// Those of `-- no version:`, likewise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub versionless_functions: Vec<Vec<String>>,
     /// Empty unless it is the result of [`Self::create_transaction`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub calls: Vec<crate::CalledMutation>,
 }
 
 impl MutationPlan {
-    /// Whether an application could count in the parameter at `index`, and so know the value that a trigger
-    /// will assign. A flag, a `uuid`, a time and the primary key of an existing row are no such versions.
+    /// Whether the parameter at `index` is an argument that is no part of the primary key of an existing row.
     pub fn may_be_version(&self, index: usize) -> bool {
-        use Type::*;
-        let Parameter { value_type, is_claim, .. } = &self.parameters[index];
         let mut lookups = self.statements.iter().flat_map(|statement| {
             statement.rows.iter().skip((statement.action == Action::Insert).into())
         });
-        !is_claim
-            && !matches!(value_type.get_scalar_type(), Bool | Uuid | Time | Timestamp | TimestampTz)
+        !self.parameters[index].is_claim
             && !lookups.any(|lookup| {
-                lookup
-                    .key
-                    .iter()
-                    .any(|key| key.contains(|character| *character == Expr::Parameter(index)))
+                lookup.key.iter().any(|key| key.contains(|part| *part == Expr::Parameter(index)))
             })
     }
 }

@@ -114,6 +114,7 @@ impl MutationPlan {
             policy_role: plans[0].policy_role.clone(),
             applies_after_restore: plans.iter().all(|plan| plan.applies_after_restore),
             shared_functions: Vec::new(),
+            versionless_functions: Vec::new(),
             calls: Vec::new(),
         };
         let clock_index = plans.iter().map(|plan| plan.parameters.len()).sum::<usize>() + 1;

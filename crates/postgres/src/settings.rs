@@ -27,6 +27,7 @@ const SETTINGS_SQL: &str = "
            current_setting('fsync')::boolean OR current_setting('neon.timeline_id', true) IS NOT NULL
                AND current_setting('synchronous_standby_names') = 'walproposer' AS has_fsync,
            current_setting('track_commit_timestamp')::boolean AS has_commit_times,
+           current_setting('track_counts')::boolean AS has_counts,
            current_setting('synchronous_standby_names') AS standby_names,
            current_setting('max_replication_slots')::integer AS slot_count_max,
            current_setting('max_wal_senders')::integer AS sender_count_max,
@@ -146,6 +147,11 @@ fn check_server_settings(row: &Row) -> Result<(), Error> {
         row.get("has_commit_times"),
         "track_commit_timestamp is off, so a crash and a restore can look the same",
         "ALTER SYSTEM SET track_commit_timestamp = on, then restart PostgreSQL",
+    )?;
+    require(
+        row.get("has_counts"),
+        "track_counts is off, so nothing shows which rows a write reads or skips",
+        "ALTER SYSTEM SET track_counts = on, then reload PostgreSQL's configuration",
     )?;
     require(
         row.get("has_fsync"),

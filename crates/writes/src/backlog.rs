@@ -47,7 +47,7 @@ pub(crate) struct Backlog<T> {
     length_max: usize,
     /// What `length_max` becomes after the next commit.
     next_length_max: usize,
-    /// Each remaining write runs alone in a serializable transaction.
+    /// The next write runs alone, after a trace in a serializable transaction.
     needs_serializable: bool,
     /// `Isolated` or `Slow` if the last transaction failed.
     pub retry_class: Option<Class>,
@@ -114,6 +114,9 @@ impl<T> Backlog<T> {
             return Some(PushOutcome::Committed(self.create_cursor(progress.sequence)));
         }
         let start = decided_count as usize;
+        if start > self.range.start && self.is_serializable() {
+            (self.needs_serializable, self.next_length_max) = (false, LENGTH_FACTOR);
+        }
         match progress.stop_reason {
             Some(StopReason::Error) => self.length_max = 1,
             Some(StopReason::NeedsSerializable) => self.needs_serializable = true,

@@ -50,7 +50,7 @@ pub struct Progress {
 pub enum StopReason {
     /// The write has failed after others. Only an error in a transaction of its own counts.
     Error,
-    /// The write is from a lost history, or may depend on a rejected one.
+    /// The write needs a trace, or follows one that has needed it.
     NeedsSerializable,
 }
 

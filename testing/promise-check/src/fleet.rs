@@ -119,7 +119,8 @@ fn deploy_application(
     fs::create_dir_all(&app_directory)?;
     fs::write(app_directory.join("queries.sql"), query_source)?;
     let mutation_source = fs::read_to_string(arguments.app.join("mutations.sql"))?;
-    let declaration = "-- default shared transaction: promise_check.record_change\n";
+    let declaration = "-- default shared transaction: promise_check.record_change\n\
+        -- default no version: promise_check.record_change\n";
     fs::write(
         app_directory.join("mutations.sql"),
         [declaration, &mutation_source, EXTRA_MUTATIONS].concat(),

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -27,20 +28,33 @@ pub struct Arguments {
     migration: Option<PathBuf>,
 }
 
-fn print_solitary_mutation(mutation: &SolitaryMutation) {
-    let SolitaryMutation { name, function_names, obstacles } = mutation;
-    let reason = match obstacles.is_empty() {
-        false => obstacles.join(", and "),
-        true => format!(
-            "a function could observe its transaction. If these tolerate a device's other writes in it, declare\n  \
-             -- shared transaction: {}",
-            Vec::from_iter(
-                function_names.iter().map(|name| muster_catalog::format_identifier(name))
-            )
-            .join(", ")
-        ),
-    };
-    eprintln!("note: each write of {name} commits alone, because {reason}");
+fn format_names<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
+    Vec::from_iter(names.into_iter().map(|name| muster_catalog::format_identifier(name))).join(", ")
+}
+
+fn print_undeclared_code(mutations: &[SolitaryMutation]) {
+    for SolitaryMutation { name, function_names, obstacles, .. } in mutations {
+        let reason = match (obstacles.is_empty(), function_names.is_empty()) {
+            (false, _) => obstacles.join(", and "),
+            (true, false) => format!(
+                "a function could observe its transaction. If these tolerate a device's other writes in it, declare\n  \
+                 -- shared transaction: {}",
+                format_names(function_names)
+            ),
+            (true, true) => continue,
+        };
+        eprintln!("note: each write of {name} commits alone, because {reason}");
+    }
+    let names =
+        BTreeSet::from_iter(mutations.iter().flat_map(|mutation| &mutation.version_function_names));
+    if !names.is_empty() {
+        eprintln!(
+            "note: after a conflict, a write that runs one of these functions is rejected if it meets a row that its \
+             device had not seen. Declare those that compare no version, and change none outside the row of their \
+             trigger, at the top of mutations.sql:\n  -- default no version: {}",
+            format_names(names)
+        );
+    }
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -54,7 +68,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         print!("{}", muster_catalog::explain_catalog(&catalog));
     }
     match muster_postgres::list_solitary_mutations(&mut client, &catalog).await {
-        Ok(mutations) => mutations.iter().for_each(print_solitary_mutation),
+        Ok(mutations) => print_undeclared_code(&mutations),
         Err(error) => eprintln!("note: cannot tell which mutations commit alone: {error}"),
     }
     println!("checked {}", describe_catalog(&catalog));

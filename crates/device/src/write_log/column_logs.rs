@@ -73,12 +73,21 @@ impl ColumnLog {
     ) -> Option<MutationId> {
         self.has_keyless_reader |= selector.key.is_none();
         let (mut writer_count, mut listed_count) = (self.writers.len(), 0);
-        for writer in self.writers.iter().rev().take(SEARCHED_WRITER_COUNT_MAX) {
+        let (mut searched_count, mut listed_id) = (0, None);
+        for writer in self.writers.iter().rev() {
+            // A write has a writer for each statement and element, and is listed as a whole.
+            if listed_id == Some(writer.id) {
+                writer_count -= 1;
+                continue;
+            } else if searched_count == SEARCHED_WRITER_COUNT_MAX {
+                break;
+            }
+            searched_count += 1;
             if selector.may_overlap(&writer.selector, updated_columns) {
                 if listed_count == LISTED_UPDATE_COUNT_MAX {
                     break;
                 }
-                listed_count += 1;
+                (listed_count, listed_id) = (listed_count + 1, Some(writer.id));
                 earlier_ids.push(writer.id);
                 // A column that was updated since may have kept that writer apart from this row.
                 if writer.is_decisive
@@ -146,8 +155,11 @@ impl Reader {
                 break;
             }
             let selector = &writers[index].selector;
-            let is_equivalent =
-                |&item: &usize| writers[item].is_equivalent(&writers[index], updated_columns);
+            // The server counts writes, and has all statements of a listed one.
+            let is_equivalent = |&item: &usize| {
+                writers[item].id == writers[index].id
+                    || writers[item].is_equivalent(&writers[index], updated_columns)
+            };
             if self.selector.may_overlap(selector, updated_columns)
                 && !self.listed_indexes.iter().any(is_equivalent)
             {

@@ -110,7 +110,14 @@ impl WriteLog {
         (ordinal, position, oldest_lsn): (u64, Option<Position>, u64),
     ) -> Result<Option<StreamCursor>, Error> {
         let position = position.unwrap_or(self.received_position);
-        let shown = ShownState { ordinal, position, oldest_lsn: oldest_lsn.min(position.lsn) };
+        let mut oldest_lsn = oldest_lsn.min(position.lsn);
+        // An undecided write hides the versions of its rows that have arrived since its own basis.
+        let previous_ids = (mutation.id - 1).max(images.get_decided_id() + 1)..=mutation.id - 1;
+        for (.., previous) in self.queue.load_bases(previous_ids)? {
+            oldest_lsn =
+                oldest_lsn.min(if previous.epoch == position.epoch { previous.lsn } else { 0 });
+        }
+        let shown = ShownState { ordinal, position, oldest_lsn };
         let cursor = self.streams.get_cursor(mutation.id);
         let is_saved = self.queue.save_mutation(mutation, parameters, images, cursor, shown)?;
         Ok(is_saved.then(|| {

@@ -217,9 +217,7 @@ impl WriteLog {
                 has_unshown_guard: self.dependencies.unshown_guard_ids.contains(&id),
                 precedes_unshown_guard: self.dependencies.unshown_guard_ids.last() >= Some(&id),
             };
-            // With a basis, the node records which of the write's versions a later one has seen.
-            let is_needed = first_id < id || self.dependencies.unshown_guard_ids.last() > Some(&id);
-            if previous.map_or(is_needed, |previous| previous != basis) {
+            if previous != Some(basis) {
                 dependencies.extend(Dependency::from_basis(
                     (id - ids.start) as u32,
                     basis,

@@ -4,12 +4,13 @@
 -- `mutation_ids`, `argument_offsets` and `checks` have an element per write, and `checks` may end early. `arguments` has each write's
 -- values after its offset. A write without an id is a tombstone, unless its checks have a `rejection` with a `code` and a `reason`.
 -- The three arrays of dependencies say which write rests on which earlier one. `bases` is a JSON array of those that
--- hidden_dependencies.sql describes, in order. `diagnoses` is described in errors.sql.
+-- divergences.sql describes, in order. `diagnoses` is described in errors.sql.
 --
 -- `status` is one of these, and `decided_sequence` the last one of the stream that it concerns:
 --   committed                  the next write, if there is one, only needs another transaction
 --   error                      the next write has failed, and must run alone for its error to count
---   needs_serializable         the next write needs a trace (traces.sql)
+--   needs_serializable         the next write needs a trace (traces.sql), or follows one that has
+--   needs_checks               the transaction must be rolled back, and repeated with `checks_targets` in its first checks
 --   behind, previous_behind    the push leaves a gap in this or the previous stream
 --   restore_not_declared       the push is a replay, and no restore is declared
 -- `commits_alone` has an element for each of `examined_ids`. If one of those is exclusive, `has_application_code` asks for a reset of the session.
@@ -48,6 +49,8 @@ DECLARE
     lock_deadline timestamptz;
     no_row_reason text;
     rejection jsonb;
+    rejected_name text;
+    rejected_ids bigint[] := '{}';
     failure jsonb;
     error_detail text;
     error_schema text;
@@ -60,12 +63,21 @@ DECLARE
     basis_count integer := 0;
     next_basis_index integer := bases #> '{0,first_index}';
     basis jsonb;
-    -- The result of muster.describe_doubts for `basis`, or NULL if it must be read.
-    doubts jsonb;
+    -- The result of muster.list_divergences for `basis`, or NULL if it must be read, and by state that of muster.match_guards.
+    divergences jsonb;
+    matches jsonb[];
+    doubt jsonb;
     write_arguments text[];
-    is_in_doubt boolean;
-    constraint_doubt record;
-    trial_numbers jsonb;
+    -- These are described in seen_versions.sql.
+    seen_write jsonb;
+    own_changes jsonb := '{"unchecked_ids": "{}", "unseen_xids": "{}"}'::jsonb || CASE WHEN checks[1]::jsonb ? 'checks_targets' THEN '{"checks_targets": true}' ELSE '{}' END::jsonb;
+    observation record;
+    is_lost boolean;
+    is_observed boolean;
+    -- The states of the applied writes that were not observed.
+    unobserved_numbers integer[] := '{}';
+    records_commit boolean := false;
+    has_short_lock_timeout boolean := false;
 BEGIN
     has_application_code := false;
     IF current_setting('muster.epochs_id', true) <> 'muster.epochs'::regclass::oid::text THEN
@@ -89,10 +101,16 @@ BEGIN
         write_checks := checks[index];
         rejection := write_checks -> 'rejection';
         IF index = next_basis_index THEN
+            IF basis - '{first_index,precedes_unshown_guard,has_unshown_guard}'::text[] IS DISTINCT FROM
+                (bases -> basis_count) - '{first_index,precedes_unshown_guard,has_unshown_guard}'::text[]
+            THEN
+                divergences := NULL;
+                seen_write := NULL;
+            END IF;
             basis := bases -> basis_count;
             basis_count := basis_count + 1;
             next_basis_index := bases -> basis_count -> 'first_index';
-            doubts := NULL;
+            matches := NULL;
         END IF;
         IF rejection IS NULL AND mutation_id IS NOT NULL THEN
             state_number := array_position(examined_ids, mutation_id);
@@ -101,7 +119,7 @@ BEGIN
                     PERFORM set_config('muster.call_ids', write_checks ->> 'call_ids', true);
                 END IF;
                 state := muster.get_state(mutation_id);
-                IF state ? 'code_version' AND write_count > 1 THEN
+                IF state ? 'code_version' AND (write_count > 1 OR (basis -> 'first_sequence')::bigint < first_sequence) THEN
                     code_version := coalesce(code_version, muster.get_code_version());
                     IF state ->> 'code_version' <> code_version THEN
                         DISCARD PLANS;
@@ -119,6 +137,7 @@ BEGIN
                 examined_ids := examined_ids || mutation_id;
                 commits_alone := commits_alone || (state ? 'commits_alone');
                 has_application_code := has_application_code OR state -> 'is_exclusive' = 'true';
+                records_commit := records_commit OR state ? 'precedes_guards' OR bases IS NOT NULL AND (write_count > 1 OR state ? 'guards');
                 states := states || state;
                 state_number := cardinality(states);
             END IF;
@@ -128,6 +147,14 @@ BEGIN
             is_alone := is_traced OR commits_alone[state_number]
                 OR is_exclusive AND (write_checks ?| '{recorded_claims,recorded_arguments,first_claims}') IS TRUE;
             EXIT WHEN is_alone AND index > 1;
+            -- A transaction that waits for the earlier writes' locks looks for a deadlock after twice the lock timeout, and must find none.
+            IF index > 1 AND clock_timestamp() > start_time + 0.8 * lock_timeout THEN
+                EXIT WHEN is_exclusive;
+                IF NOT has_short_lock_timeout THEN
+                    has_short_lock_timeout := true;
+                    SET LOCAL lock_timeout = 5;
+                END IF;
+            END IF;
             IF is_exclusive THEN
                 IF NOT has_claims THEN
                     has_claims := true;
@@ -148,60 +175,65 @@ BEGIN
                 write_checks := CASE WHEN known_at_us IS NOT NULL THEN write_checks || jsonb_build_object('known_at_us', known_at_us)
                                      ELSE nullif(write_checks - '{known_epoch, known_lsn, known_commits, is_current}'::text[], '{}') END;
             END IF;
-            IF write_checks ?| '{latest_us,known_at_us}' AND NOT is_traced THEN
-                status := 'needs_serializable';
-                EXIT;
-            ELSIF basis IS NOT NULL AND write_checks -> 'latest_us' IS NULL
-                AND (is_traced OR state ? 'hidden_guards' OR state -> 'has_constraint_guard' = 'true' OR basis -> 'precedes_unshown_guard' = 'true')
-            THEN
-                doubts := coalesce(doubts, muster.describe_doubts(basis, push_subject, push_device_id, push_stream_id, state ? 'may_follow_skip'));
-                IF state -> 'hidden_guards' ? 'records_versions' AND basis -> 'precedes_unshown_guard' = 'true' THEN
-                    write_checks := coalesce(write_checks, '{}') || jsonb_build_object('seen_at_us', muster.find_seen_time(basis));
+            is_lost := write_checks IS NOT NULL AND write_checks ?| '{latest_us,known_at_us}';
+            doubt := NULL;
+            IF basis IS NOT NULL AND state ? 'guards' AND write_checks -> 'latest_us' IS NULL AND (basis -> 'first_sequence')::bigint < first_sequence + index - 1 THEN
+                IF divergences IS NULL THEN
+                    divergences := muster.list_divergences(basis, push_subject, push_device_id, push_stream_id);
+                    matches := NULL;
                 END IF;
-                -- The checks of a hidden guard find the write's row versions by its transaction.
-                IF write_checks ? 'seen_at_us' OR doubts ? 'rejections' AND state -> 'hidden_guards' ?| '{has_function,trigger_arguments}' THEN
-                    is_alone := true;
-                    EXIT WHEN index > 1;
+                IF divergences <> '[]' AND matches[state_number] IS NULL THEN
+                    matches[state_number] := coalesce(muster.match_guards(CASE WHEN mutation_id <> 0 THEN state ELSE state || jsonb_build_object(
+                        'guards', ARRAY(SELECT DISTINCT muster.list_guards(0, state -> 'undeclared_code', state -> 'scopes'))) END,
+                        divergences, basis -> 'has_unshown_guard' = 'true'), '[]');
                 END IF;
-                IF doubts ? 'rejections' THEN
-                    write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
-                    trial_numbers := state #> '{hidden_guards,trigger_arguments}';
-                    is_in_doubt := muster.is_in_doubt(mutation_id, write_arguments, state -> 'hidden_guards', doubts -> 'hidden_writers')
-                        OR trial_numbers IS NOT NULL AND muster.has_key_violation_in_row(mutation_id, write_arguments, doubts -> 'rejections');
-                    IF NOT is_in_doubt AND state -> 'has_constraint_guard' = 'true' THEN
-                        constraint_doubt := muster.find_constraint_doubt(mutation_id, write_arguments, doubts -> 'rejections');
-                        is_in_doubt := constraint_doubt.is_in_doubt IS TRUE;
-                        trial_numbers := (SELECT jsonb_agg(DISTINCT value) FROM jsonb_array_elements(
-                            coalesce(trial_numbers, '[]') || coalesce(constraint_doubt.trial_numbers, '[]')));
-                    END IF;
-                    IF NOT is_in_doubt AND trial_numbers IS NOT NULL THEN
-                        is_in_doubt := true;
-                        write_checks := coalesce(write_checks, '{}') || jsonb_build_object('trigger_arguments', trial_numbers);
-                    END IF;
-                    IF is_traced THEN
-                        write_checks := muster.add_seen_time(coalesce(write_checks, '{}'), muster.find_seen_time(basis), is_in_doubt);
-                    ELSIF is_in_doubt OR doubts ? 'may_precede_doubt' THEN
-                        status := 'needs_serializable';
-                        EXIT;
-                    END IF;
+                IF matches[state_number] <> '[]' THEN
+                    doubt := muster.find_doubt(
+                        matches[state_number], arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
+                        basis, push_subject, push_device_id, push_stream_id);
                 END IF;
             END IF;
-            IF trace = 'null' THEN
-                PERFORM set_config('muster.trace', muster.trace_write(
-                    mutation_id, arguments[argument_offsets[index] + 1 :], write_checks, push_device_id)::text, true)
-                WHERE write_checks ?| '{latest_us,known_at_us}';
-                RETURN;
+            is_observed := NOT is_lost AND (doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ?& '{undeclared_code,guards}'
+                OR basis IS NOT NULL AND (state ? 'precedes_guards' OR own_changes ? 'checks_targets' OR basis -> 'precedes_unshown_guard' = 'true' AND state ? 'has_code')
+                   AND (state ?| '{keyed_statements,has_code}' OR mutation_id = 0)
+                   -- Among rows that all devices share, further checks would find few seen versions, and hold those rows for longer.
+                   AND (cardinality((own_changes ->> 'unseen_xids')::xid[]) < 16 OR own_changes ? 'checks_targets'));
+            IF is_observed OR is_lost OR is_traced THEN
+                write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
+                write_checks := coalesce(write_checks, '{}') || jsonb_strip_nulls(jsonb_build_object('doubt', doubt));
+                IF basis IS NOT NULL AND (is_observed OR doubt IS NOT NULL) AND (seen_write IS NULL OR is_lost) THEN
+                    -- The backup can have versions that the device of a write from a lost history had not shown.
+                    seen_write := muster.describe_lost_write(jsonb_build_object(
+                        'known_at_us', least(muster.find_seen_time(basis), (write_checks ->> 'known_at_us')::bigint), 'has_seen_time', true), push_device_id);
+                END IF;
+                IF is_lost AND NOT is_traced THEN
+                    status := 'needs_serializable';
+                    EXIT;
+                ELSIF trace = 'null' THEN
+                    PERFORM set_config('muster.trace', muster.create_trace(mutation_id, write_arguments, write_checks - 'trace', push_device_id, seen_write)::text, true)
+                    WHERE is_lost OR doubt IS NOT NULL;
+                    RETURN;
+                ELSIF NOT is_lost AND doubt IS NULL THEN
+                    write_checks := write_checks - 'trace';
+                ELSIF is_traced THEN
+                    status := 'needs_serializable';
+                    -- The other writes' verdicts may have changed since the trace.
+                    PERFORM muster.repeat_trace() WHERE is_lost AND doubt IS NOT NULL AND trace <> '{}' AND NOT trace ? 'doubt_trace';
+                END IF;
             END IF;
 
             BEGIN
                 IF index > 1 AND state ? 'constraint_modes_sql' THEN
                     EXECUTE state ->> 'constraint_modes_sql';
                 END IF;
-                no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])
-                    WHEN write_checks ? 'is_in_doubt' THEN muster.run_doubtful_mutation(
-                        mutation_id, arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
-                        write_checks, push_device_id)
-                    ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offsets[index], write_checks, push_device_id) END;
+                IF is_observed THEN
+                    observation := muster.run_observed_mutation(mutation_id, write_arguments, write_checks, state, seen_write, jsonb_build_object(
+                        'subject', push_subject, 'device', push_device_id, 'stream_id', push_stream_id, 'sequence', first_sequence + index - 1), own_changes);
+                    no_row_reason := observation.no_row_reason;
+                ELSE
+                    no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])
+                        ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offsets[index], write_checks, push_device_id) END;
+                END IF;
                 IF no_row_reason IS NOT NULL THEN
                     RAISE '%', no_row_reason USING ERRCODE = 'MU000';
                 END IF;
@@ -215,7 +247,13 @@ BEGIN
                         RAISE USING ERRCODE = 'MU100';
                     END IF;
                 END IF;
-            EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+            EXCEPTION WHEN SQLSTATE 'MU105' THEN
+                status := 'needs_serializable';
+                EXIT;
+            WHEN SQLSTATE 'MU106' THEN
+                status := 'needs_checks';
+                RETURN;
+            WHEN OTHERS OR assert_failure OR query_canceled THEN
                 -- A handler may have caught the lock timeout, so the node repeats the write without it.
                 IF is_exclusive AND clock_timestamp() >= lock_deadline AND SQLSTATE NOT IN ('40P01', '55P03', '57014') THEN
                     status := 'error';
@@ -250,18 +288,28 @@ BEGIN
                    CASE WHEN mutation_id = 0 THEN muster.describe_calls((write_checks ->> 'call_ids')::bigint[], arguments[argument_offsets[index] + 1 :])
                         ELSE jsonb_object(parameter_names, arguments[argument_offsets[index] + 1 : argument_offsets[index] + cardinality(parameter_names)]) END,
                    write_checks -> 'shown_rows'
-            FROM (SELECT) AS one_row LEFT JOIN muster.mutations AS deployed ON deployed.id = mutation_id;
-            doubts := NULL;
+            FROM (SELECT) AS one_row LEFT JOIN muster.mutations AS deployed ON deployed.id = mutation_id
+            RETURNING mutation INTO rejected_name;
+            IF mutation_id <> 0 AND basis IS NOT NULL AND mutation_id = ANY (examined_ids) AND mutation_id <> ALL (rejected_ids) THEN
+                rejected_ids := rejected_ids || mutation_id;
+                PERFORM muster.record_rejected_scopes((push_subject, push_device_id, rejected_name, states[array_position(examined_ids, mutation_id)] -> 'scopes',
+                    push_stream_id, first_sequence + index - 1), (basis -> 'first_sequence')::bigint);
+            END IF;
+            IF mutation_id = 0 OR NOT divergences @> jsonb_build_array(jsonb_build_object('mutation', rejected_name, 'code', rejection -> 'code')) THEN
+                divergences := NULL;
+            END IF;
             IF first_sequence + index - 1 = ANY (dependency_sequences) THEN
                 checks := muster.add_rejected_dependencies(checks, push_subject, push_device_id, mutation_ids,
                     dependent_indexes, dependency_stream_ids, dependency_sequences, first_sequence + index - 1);
             END IF;
-        ELSIF state ? 'may_follow_skip' AND doubts IS NOT NULL AND write_checks ? 'cursor' THEN
-            IF EXISTS (SELECT FROM muster.write_effects WHERE effect ? 'skipped_write'
-                       AND (subject, device_id, stream_id, sequence) = (push_subject, push_device_id, push_stream_id, first_sequence + index - 1))
-            THEN
-                doubts := NULL;
-            END IF;
+        ELSIF mutation_id IS NULL THEN
+            NULL;
+        ELSIF is_observed THEN
+            own_changes := observation.own_changes;
+            divergences := CASE WHEN NOT observation.has_skip THEN divergences END;
+        ELSIF state_number <> ALL (unobserved_numbers) THEN
+            unobserved_numbers := unobserved_numbers || state_number;
+            own_changes['unchecked_ids'] := to_jsonb(((own_changes ->> 'unchecked_ids')::oid[] || (state ->> 'updated_ids')::oid[])::text);
         END IF;
         decided_count := index;
         EXIT WHEN is_alone;
@@ -270,9 +318,17 @@ BEGIN
         RETURN;
     END IF;
 
+    IF has_short_lock_timeout THEN
+        PERFORM set_config('lock_timeout', (1000 * date_part('epoch', lock_timeout))::text, true);
+    END IF;
     decided_sequence := first_sequence + decided_count - 1;
     PERFORM muster.advance_stream(push_subject, push_device_id, push_stream_id, first_sequence, decided_sequence);
-    PERFORM muster.mark_push() WHERE NOT is_traced;
+    IF NOT is_traced OR NOT is_lost THEN
+        PERFORM muster.mark_push();
+        IF records_commit THEN
+            PERFORM muster.record_device_commit(push_device_id, own_changes, basis);
+        END IF;
+    END IF;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
     IF decided_count > 1 AND code_version <> muster.get_code_version() OR muster.has_changed_state(examined_ids, states, decided_count > 1) THEN
         RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
@@ -303,6 +359,13 @@ BEGIN
     END IF;
     SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
     FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, checks, $14, $15, $16, $17, $18);
+    IF status = 'needs_checks' THEN
+        ROLLBACK;
+        PERFORM muster.release_session_state();
+        checks[1] := coalesce(checks[1], '{}')::jsonb || '{"checks_targets": true}';
+        SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
+        FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, checks, $14, $15, $16, $17, $18);
+    END IF;
     COMMIT;
 END $$;
 

@@ -15,11 +15,7 @@
 --   is_current          those three are a later write's, for which it only records its versions
 --   trace               what it has read in a run that was rolled back (traces.sql)
 --   keys                the key of each statement's target
---   is_in_doubt         it may depend on a rejected write, and its device had every commit before known_at_us
---   has_seen_time       its device had shown every commit before known_at_us
---   lost_at_us          it is in doubt and from a lost history, and this is its known_at_us without the doubt
---   trigger_arguments   it is in doubt only if a trigger compares an argument with one of these numbers
---   seen_at_us          a later write may be in doubt, and its device had every commit before this time
+--   doubt               the result of muster.find_doubt
 --   rejected_writes     the rejections that it rests on, unless a trial shows that it is independent
 --   assumptions         those of such a trial
 --   tracing             further assumptions, with which such trials are traced (read_tracing.sql)
@@ -166,10 +162,8 @@ CREATE OR REPLACE FUNCTION muster.run_checked_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    IF checks ?| '{latest_us,known_at_us}' THEN
+    IF checks ? 'trace' THEN
         RETURN muster.run_unless_superseded(mutation_id, arguments, argument_offset, checks, device);
-    ELSIF checks ? 'seen_at_us' THEN
-        RETURN muster.run_and_record_versions(mutation_id, arguments, argument_offset, checks, device);
     END IF;
     RETURN muster.run_new_mutation(mutation_id, arguments, argument_offset, checks, device);
 END $$;

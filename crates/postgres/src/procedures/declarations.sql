@@ -1,4 +1,4 @@
--- Binds `-- shared transaction:` to the code that its author has seen. The catalogs do not say what a function calls or
+-- Binds `-- shared transaction:` and `-- no version:` to the code that its author has seen. The catalogs do not say what a function calls or
 -- which tables it writes, so a declaration holds only while all functions and tables of its deployment run no other code.
 
 -- By the name of each function and table, a JSON array that describes its code. A dump and its restore keep the result.
@@ -35,24 +35,19 @@ CREATE OR REPLACE PROCEDURE muster.bind_declarations(mutation_ids bigint[]) LANG
 DECLARE
     content jsonb;
 BEGIN
-    IF EXISTS (SELECT FROM muster.mutations WHERE id = ANY (mutation_ids) AND shared_functions <> '[]') THEN
+    IF EXISTS (SELECT FROM muster.mutations WHERE id = ANY (mutation_ids) AND shared_functions || versionless_functions <> '[]') THEN
         content := muster.describe_code();
         INSERT INTO muster.schema_records VALUES (sha256(convert_to(content::text, 'UTF8')), content) ON CONFLICT DO NOTHING;
     END IF;
     UPDATE muster.mutations SET code_hash = sha256(convert_to(content::text, 'UTF8')) WHERE id = ANY (mutation_ids);
 END $$;
 
--- Whether the writes of the mutation, which has `observers`, may share a transaction.
-CREATE OR REPLACE FUNCTION muster.tolerates_sharing(mutation_id bigint, observers jsonb[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- Whether the declarations of the mutation, which has `observers`, still describe their code.
+CREATE OR REPLACE FUNCTION muster.has_declared_code(mutation_id bigint, observers jsonb[]) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    declared_names jsonb;
-    deployed_code jsonb;
+    deployed_code jsonb := (SELECT content FROM muster.mutations JOIN muster.schema_records ON hash = code_hash WHERE id = mutation_id);
 BEGIN
-    SELECT shared_functions, content INTO declared_names, deployed_code
-    FROM muster.mutations LEFT JOIN muster.schema_records ON hash = code_hash WHERE id = mutation_id;
-    IF EXISTS (SELECT FROM muster.list_undeclared_observers(observers, declared_names)) THEN
-        RETURN false;
-    ELSIF NOT EXISTS (SELECT FROM unnest(observers) AS observer WHERE observer ->> 'schema' <> 'pg_catalog') THEN
+    IF NOT EXISTS (SELECT FROM unnest(observers) AS observer WHERE observer ->> 'schema' <> 'pg_catalog') THEN
         RETURN true;
     END IF;
     RETURN deployed_code IS NOT NULL AND NOT EXISTS (

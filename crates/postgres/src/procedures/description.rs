@@ -154,6 +154,8 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         let names = relation.compared_columns.iter().map(move |name| (name, index == 0));
         let names = names.chain(relation.indirect_columns.iter().map(|name| (name, false)));
         BTreeSet::from_iter(names).into_iter().map(|(name, is_target)| {
+            // The relation's own name stands for its whole row.
+            let name = (*name != relation.alias).then_some(name);
             json!({"table": relation.table_sql, "name": name, "is_target": is_target})
         })
     });
@@ -161,6 +163,14 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["mixed_arguments"] = json!(list_mixed_arguments(plan, statement, &outline));
     description["incremented"] = json!(outline.incremented_columns);
     description["skippable_columns"] = json!(list_skippable_columns(statement, &outline));
+    description["inexact_columns"] = json!(list_inexact_columns(statement, &outline));
+    description["stepped"] = json!(list_stepped_columns(statement, &outline));
+    description["conditional"] = json!(list_conditional_columns(statement, &outline));
+    description["stored_arguments"] = (statement.assignments.iter())
+        .filter_map(|(column, expr)| {
+            Some((&*table?.columns[*column].name, find_cast_parameter(expr)? + 1))
+        })
+        .collect();
     description["list_arguments"] = describe_list_arguments(plan, statement, &outline);
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
     description["assigned_parameters"] = describe_assigned_parameters(&outline);
@@ -208,8 +218,13 @@ fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BT
                 !outline.incremented_columns.contains(&value.column)
                     && comparisons.all(|comparison| comparison.result_if_different != Some(false))
             }
-            // It may be in a subquery or a VALUES list from which the statement assigns.
-            None => comparisons.next().is_none(),
+            // It may be in a subquery or a VALUES list from which the statement assigns. If it is
+            // assigned itself, that use decides.
+            None => {
+                comparisons.next().is_none()
+                    && plan.may_be_version(usage.parameter)
+                    && !outline.assigned_values.iter().any(|value| has_parameter(&value.range))
+            }
         }
     };
     let indexes = outline
@@ -217,7 +232,7 @@ fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BT
         .iter()
         .filter(is_written)
         .map(|parameter_use| parameter_use.parameter);
-    indexes.filter(|index| plan.may_be_version(*index)).map(|index| index + 1).collect()
+    indexes.filter(|index| !plan.parameters[*index].is_claim).map(|index| index + 1).collect()
 }
 
 /// The numbers of the arguments that could be versions, and with which an assigned value computes beside a
@@ -248,17 +263,83 @@ fn list_mixed_arguments(
     numbers
 }
 
+/// The index of the parameter that `expr` is, apart from casts.
+fn find_cast_parameter(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Parameter(index) => Some(*index),
+        Expr::Cast { operand, .. } => find_cast_parameter(operand),
+        _ => None,
+    }
+}
+
+/// Each assignment of `statement` and of its `DO UPDATE`, with the name of its column.
+fn iter_assignments(statement: &Statement) -> impl Iterator<Item = (&Name, &Expr)> {
+    statement.iter_branches().flat_map(|branch| {
+        (branch.assignments.iter())
+            .map(|(column, expr)| (&branch.rows[0].table.columns[*column].name, expr))
+    })
+}
+
+/// The updated columns to whose values `statement` adds a constant.
+fn list_stepped_columns<'a>(statement: &Statement, outline: &'a StatementOutline) -> Vec<&'a Name> {
+    let is_constant = |expr: &Expr| {
+        !expr.contains(|operand| matches!(operand, Expr::Column(_) | Expr::Parameter(_)))
+    };
+    let is_step = |expr: &Expr| {
+        matches!(expr, Expr::Call { function: Function::Add | Function::Subtract, arguments, .. }
+            if arguments.iter().any(is_constant))
+    };
+    let has_step = |name: &&Name| {
+        iter_assignments(statement).any(|(column, expr)| column == *name && expr.contains(is_step))
+    };
+    outline.updated_columns.iter().filter(has_step).collect()
+}
+
+/// The columns whose new values depend on a column, other than by an increment.
+fn list_conditional_columns<'a>(
+    statement: &'a Statement,
+    outline: &StatementOutline,
+) -> BTreeSet<&'a Name> {
+    let is_increment = |name: &Name, expr: &Expr| {
+        outline.incremented_columns.contains(name)
+            && !expr.contains(|operand| matches!(operand, Expr::Case { .. } | Expr::Compare { .. }))
+    };
+    iter_assignments(statement)
+        .filter(|(name, expr)| expr.has_column() && !is_increment(name, expr))
+        .map(|(name, _)| name)
+        .collect()
+}
+
+/// Whether `statement` can leave out a row without a rejection.
+fn may_skip_rows(statement: &Statement) -> bool {
+    let is_counted = !statement.listed_keys.is_empty()
+        || statement.element_source.as_ref().is_some_and(|source| source.is_counted);
+    statement.row_count.is_some() && !is_counted
+}
+
+/// The columns that `statement` may fail to assign, although no row count shows that.
+fn list_inexact_columns<'a>(
+    statement: &'a Statement,
+    outline: &'a StatementOutline,
+) -> BTreeSet<&'a Name> {
+    if statement.conflict.as_ref().is_some_and(|conflict| !conflict.is_update) {
+        return outline.assigned_columns.iter().collect();
+    }
+    let names_rows = statement.has_key() || statement.element_source.is_some();
+    let counted = list_skippable_columns(statement, outline);
+    let is_inexact =
+        |name: &&Name| may_skip_rows(statement) && !(names_rows && counted.contains(name));
+    outline.updated_columns.iter().filter(is_inexact).collect()
+}
+
 /// The columns that can be versions of the rows which `statement` may skip without a rejection: those to which it
 /// adds a constant, or that it equates with an argument and assigns. If it names its rows, a trigger may assign any that it compares.
 pub(super) fn list_skippable_columns<'a>(
     statement: &Statement,
     outline: &'a StatementOutline,
 ) -> BTreeSet<&'a Name> {
-    let is_counted = !statement.listed_keys.is_empty()
-        || statement.element_source.as_ref().is_some_and(|source| source.is_counted);
-    let may_skip = statement.row_count.is_some() && !is_counted;
     let (Some(table), Some(target), true) =
-        (statement.get_table(), outline.relations.first(), may_skip)
+        (statement.get_table(), outline.relations.first(), may_skip_rows(statement))
     else {
         return BTreeSet::new();
     };
@@ -270,18 +351,6 @@ pub(super) fn list_skippable_columns<'a>(
                 && comparison.operands.iter().any(|operand| operand.name == *name)
         }) || target.joined_columns.contains(name)
     };
-    let is_constant = |expr: &Expr| {
-        !expr.contains(|operand| matches!(operand, Expr::Column(_) | Expr::Parameter(_)))
-    };
-    let is_step = |expr: &Expr| {
-        matches!(expr, Expr::Call { function: Function::Add | Function::Subtract, arguments, .. }
-            if arguments.iter().any(is_constant))
-    };
-    let has_step = |name: &&Name| {
-        let mut assignments = statement.iter_branches().flat_map(|branch| &branch.assignments);
-        assignments
-            .any(|(index, expr)| table.columns[*index].name == **name && expr.contains(is_step))
-    };
     let compared = (target.compared_columns.iter().chain(&target.indirect_columns)).filter(
         |name| match outline.updated_columns.contains(name) {
             true => is_equated(name),
@@ -290,7 +359,7 @@ pub(super) fn list_skippable_columns<'a>(
     );
     // `WHERE quantity > :minimum` chooses the rows of a statement that names none.
     let is_threshold = |name: &Name| !names_rows && target.compared_columns.contains(name);
-    let stepped = outline.updated_columns.iter().filter(has_step);
+    let stepped = list_stepped_columns(statement, outline).into_iter();
     let columns = compared.chain(stepped.filter(|name| !is_threshold(name)));
     columns.filter(|_| !outline.updated_columns.is_empty()).collect()
 }

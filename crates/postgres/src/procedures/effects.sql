@@ -111,7 +111,10 @@ BEGIN
     IF current_setting('muster.row_counts') <> '' THEN
         skipped_write := muster.describe_skipped_write(mutation_id, arguments[argument_offset + 1:],
             string_to_array(current_setting('muster.row_counts'), ' ')::bigint[], (checks ->> 'call_ids')::bigint[]);
-        effect := effect || CASE WHEN skipped_write IS NULL THEN '{}' ELSE jsonb_build_object('skipped_write', skipped_write) END;
+        IF skipped_write IS NOT NULL THEN
+            effect['skipped_write'] := skipped_write;
+            unused := set_config('muster.has_skipped', 'on', true);
+        END IF;
     END IF;
     FOR changed IN SELECT * FROM muster.list_new_changes(old_counts, member_ids) WHERE is_counted LOOP
         name := muster.format_relation(coalesce(root_ids[array_position(member_ids, changed.id)], pg_partition_root(changed.id), changed.id));

@@ -65,7 +65,7 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
     let (assignments, undecided_numbers) = match origin {
         PlanOrigin::Compiled => (
             "column_lists = excluded.column_lists, applies_after_restore = excluded.applies_after_restore, \
-             shared_functions = excluded.shared_functions",
+             shared_functions = excluded.shared_functions, versionless_functions = excluded.versionless_functions",
             &[][..],
         ),
         PlanOrigin::Stored { undecided_numbers } => (
@@ -104,8 +104,8 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         sql = format!("DO {};\n", quote_literal(&block));
     }
     format!(
-        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore, shared_functions, call_forms)\n\
-         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}, {}, {call_forms}\n\
+        "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore, shared_functions, versionless_functions, call_forms)\n\
+         SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}, {}, {}, {call_forms}\n\
          FROM CAST({statements} AS jsonb) AS own\n\
          ON CONFLICT (id) DO UPDATE \
          SET call_sql = excluded.call_sql, statements = excluded.statements, call_forms = excluded.call_forms, \
@@ -114,6 +114,7 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
         quote_literal(&format!("{function_name}(arguments, argument_offset)")),
         plan.applies_after_restore,
         quote_literal(&serde_json::json!(plan.shared_functions).to_string()),
+        quote_literal(&serde_json::json!(plan.versionless_functions).to_string()),
     )
 }
 
@@ -126,9 +127,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("errors.sql")
         + include_str!("dependencies.sql")
         + include_str!("read_tracing.sql")
-        + include_str!("hidden_dependencies.sql")
-        + include_str!("trigger_guards.sql")
-        + include_str!("constraint_guards.sql")
+        + include_str!("guards.sql")
         + include_str!("skipped_rows.sql")
         + include_str!("argument_types.sql")
         + include_str!("targets.sql")
@@ -138,6 +137,8 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("sequences.sql")
         + include_str!("deletions.sql")
         + include_str!("version_ages.sql")
+        + include_str!("divergences.sql")
+        + include_str!("seen_versions.sql")
         + include_str!("traces.sql")
         + include_str!("restore_rule.sql")
         + include_str!("checks.sql")

@@ -1,4 +1,4 @@
-//! Tells why a mutation's writes would commit alone, before it is deployed.
+//! Lists the code that a mutation has not declared, before it is deployed.
 
 use muster_plan::{Catalog, Name};
 use serde_json::{Value as Json, json};
@@ -9,7 +9,7 @@ use crate::error::Error;
 
 /// PostgreSQL resolves a statement as the body of a function, as in `muster.resolve_statement`.
 const OBSERVERS_SQL: &str = "
-CREATE FUNCTION pg_temp.find_observers(statement jsonb, declared_names jsonb) RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
+CREATE FUNCTION pg_temp.find_observers(statement jsonb) RETURNS jsonb[] LANGUAGE plpgsql AS $$
 DECLARE
     binding jsonb := '{}';
 BEGIN
@@ -23,10 +23,10 @@ BEGIN
         INTO binding FROM pg_proc AS probe WHERE proname = 'probe' AND pronamespace = pg_my_temp_schema();
         DROP FUNCTION pg_temp.probe;
     END IF;
-    RETURN QUERY SELECT pg_temp.list_undeclared_observers(pg_temp.list_observers(statement, binding), declared_names);
+    RETURN pg_temp.list_observers(statement, binding);
 END $$";
 
-/// A mutation whose writes each need a transaction.
+/// A mutation whose writes each need a transaction, or that may compare a version in its functions.
 #[derive(Debug, Default)]
 pub struct SolitaryMutation {
     pub name: Name,
@@ -34,6 +34,8 @@ pub struct SolitaryMutation {
     pub function_names: Vec<String>,
     /// The reasons that no declaration removes.
     pub obstacles: Vec<String>,
+    /// The functions that could compare or change a version, and that it does not declare.
+    pub version_function_names: Vec<String>,
 }
 
 /// It needs the privilege to create temporary functions, in a transaction that it rolls back.
@@ -50,18 +52,27 @@ pub async fn list_solitary_mutations(
     let mut mutations = Vec::new();
     for plan in &catalog.mutations {
         let statements = (0..plan.statements.len()).map(|index| describe_statement(plan, index));
-        let sql = "SELECT DISTINCT observer ->> 'name', observer ->> 'obstacle'
-            FROM jsonb_array_elements($1) AS statement, pg_temp.find_observers(statement, $2) AS observer
-            ORDER BY 1, 2";
-        let (statements, declared_names) =
-            (Json::from_iter(statements), json!(plan.shared_functions));
-        let rows = transaction.query(sql, &[&statements, &declared_names]).await?;
-        let list_texts = |column: usize| {
+        let sql = "SELECT DISTINCT observer ->> 'name', observer ->> 'obstacle', code ->> 'name'
+            FROM jsonb_array_elements($1) AS statement, pg_temp.find_observers(statement) AS observers,
+                LATERAL (SELECT pg_temp.list_undeclared_observers(observers, $2), NULL
+                         UNION ALL SELECT NULL, pg_temp.list_undeclared_code(observers, $3)) AS lists (observer, code)
+            ORDER BY 1, 2, 3";
+        let statements = Json::from_iter(statements);
+        let [shared_names, versionless_names] =
+            [&plan.shared_functions, &plan.versionless_functions].map(|names| json!(names));
+        let rows =
+            transaction.query(sql, &[&statements, &shared_names, &versionless_names]).await?;
+        let [function_names, obstacles, version_function_names] = [0, 1, 2].map(|column| {
             rows.iter().filter_map(|row| row.get::<_, Option<String>>(column)).collect()
-        };
+        });
         if !rows.is_empty() {
-            let (function_names, obstacles) = (list_texts(0), list_texts(1));
-            mutations.push(SolitaryMutation { name: plan.name.clone(), function_names, obstacles });
+            let name = plan.name.clone();
+            mutations.push(SolitaryMutation {
+                name,
+                function_names,
+                obstacles,
+                version_function_names,
+            });
         }
     }
     transaction.rollback().await?;

@@ -10,21 +10,45 @@
 --   branched_at_us  null, or the time after which its history lacks the commits of the backup
 --   decided_us   when it was first decided, or null if it was pending
 --   has_seen_time  its device had shown every commit before known_at_us, and only a version that it had shown is older
+-- For a write in doubt, it also has the `doubt` of divergences.sql, the `target_ids` of its statements without a key,
+-- and what seen_versions.sql adds.
 
 -- Whether a newer version rejects the write with `checks`. The others are traced only for the sake of the writes that follow them.
 CREATE OR REPLACE FUNCTION muster.is_checked(checks jsonb, applies_after_restore boolean) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN checks ? 'is_in_doubt' OR NOT applies_after_restore AND NOT checks ? 'is_current';
+RETURN checks ?| '{latest_us,known_at_us}' AND NOT applies_after_restore AND NOT checks ? 'is_current';
 
--- Has the result of muster.run_mutation, or raises MU003 or MU004. `checks` has the write's `trace`, and `known_at_us` or `latest_us`.
+-- The `trace` of a write with `checks`. `seen_write` is that of seen_versions.sql.
+CREATE OR REPLACE FUNCTION muster.create_trace(mutation_id bigint, arguments text[], checks jsonb, device uuid, seen_write jsonb) RETURNS jsonb
+LANGUAGE plpgsql AS $$
+DECLARE
+    doubt_trace jsonb;
+BEGIN
+    IF checks ? 'doubt' THEN
+        doubt_trace := muster.trace_write(mutation_id, arguments, checks, device, seen_write || jsonb_build_object(
+            'doubt', checks -> 'doubt', 'own_changes', '{}'::jsonb, 'accepts_unchecked', checks #> '{doubt,is_possible}', 'target_ids', ARRAY(
+                SELECT to_regclass(own ->> 'table')::oid FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) AS own
+                WHERE own ->> 'action' IN ('Update', 'Delete') AND own -> 'has_unknown_targets' = 'true')::text));
+    END IF;
+    IF NOT checks ?| '{latest_us,known_at_us}' THEN
+        RETURN doubt_trace;
+    END IF;
+    RETURN CASE WHEN doubt_trace = '{}' THEN '{}' ELSE
+        muster.trace_write(mutation_id, arguments, checks, device, muster.describe_lost_write(checks, device))
+        || jsonb_strip_nulls(jsonb_build_object('doubt_trace', doubt_trace)) END;
+END $$;
+
+-- Has the result of muster.run_mutation, or raises MU003 or MU004. `checks` has the write's `trace`.
 CREATE OR REPLACE FUNCTION muster.run_unless_superseded(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, device uuid)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     is_checked boolean := muster.is_checked(checks, mutation.applies_after_restore);
-    lost_write jsonb := muster.describe_lost_write(checks, device);
+    lost_write jsonb := CASE WHEN checks ?| '{latest_us,known_at_us}' THEN muster.describe_lost_write(checks, device) END;
     trace jsonb := checks -> 'trace';
     newer_ids oid[] := trace ->> 'newer_read_ids';
+    doubt_trace jsonb := CASE WHEN checks ? 'doubt' THEN coalesce(trace -> 'doubt_trace', trace) END;
+    is_validated boolean := checks ? 'doubt' OR (newer_ids <> '{}') IS NOT TRUE;
     old_counters jsonb;
     counts jsonb;
     result record;
@@ -43,13 +67,13 @@ BEGIN
             END IF;
         END;
     END IF;
-    IF checks ? 'is_in_doubt' AND NOT checks ? 'lost_at_us' AND newer_ids <> '{}' THEN
-        RAISE 'an earlier write was rejected, and this one may read or change a row of % that the device had not seen',
-            newer_ids[1]::regclass USING ERRCODE = 'MU004';
-    ELSIF is_checked AND newer_ids <> '{}' THEN
+    IF is_checked AND newer_ids <> '{}' THEN
         RAISE 'this write is older than a restore of the database, and may read or change a row of % that is newer than it',
             newer_ids[1]::regclass USING ERRCODE = 'MU003';
-    ELSIF newer_ids = '{}' AND NOT muster.lock_changed_rows(trace -> 'versions') THEN
+    END IF;
+    PERFORM muster.reject_dependent_write(id) FROM unnest((doubt_trace ->> 'newer_read_ids')::oid[]) AS id
+    WHERE muster.is_in_scope(checks -> 'doubt', id, id = ANY ((doubt_trace ->> 'newer_change_ids')::oid[]));
+    IF is_validated AND NOT muster.lock_changed_rows(trace -> 'versions') THEN
         PERFORM muster.repeat_trace();
     END IF;
     old_counters := muster.read_access_counters();
@@ -58,8 +82,10 @@ BEGIN
         RETURN result.no_row_reason;
     END IF;
     counts := muster.sum_accesses(old_counters);
-    IF (newer_ids <> '{}') IS NOT TRUE AND (counts IS DISTINCT FROM trace -> 'counts' OR NOT muster.has_unchanged_rows(trace -> 'versions')) THEN
+    IF is_validated AND (counts IS DISTINCT FROM trace -> 'counts' OR NOT muster.has_unchanged_rows(trace -> 'versions')) THEN
         PERFORM muster.repeat_trace();
+    ELSIF lost_write IS NULL THEN
+        RETURN NULL;
     ELSIF is_checked AND checks ? 'latest_us' THEN
         PERFORM muster.check_effect(checks -> 'effect', result.effect);
         table_name := muster.find_later_deletion(counts, lost_write);
@@ -68,9 +94,9 @@ BEGIN
             USING ERRCODE = 'MU003';
         END IF;
     END IF;
-    PERFORM muster.record_write_deletions(counts, lost_write) WHERE current_setting('muster.is_lost_write', true) = 'on';
+    PERFORM muster.record_write_deletions(counts, lost_write);
     -- An update of a newer version keeps values that the device has not seen.
-    PERFORM muster.record_versions(lost_write, ARRAY(
+    PERFORM muster.record_versions(lost_write || jsonb_build_object('has_seen_time', (doubt_trace ->> 'newer_read_ids' = '{}') IS TRUE), ARRAY(
         SELECT id FROM jsonb_to_recordset(counts) AS tables (id oid, inserted bigint, updated bigint)
         WHERE CASE WHEN inserted + updated > 0 AND (updated = 0 OR newer_ids = '{}' AND id <> ALL ((trace ->> 'rekeyed_ids')::oid[]))
                    THEN id < 16384 OR NOT muster.may_use_counter(id, trace -> 'tables', lost_write)

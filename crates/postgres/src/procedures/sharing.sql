@@ -196,3 +196,17 @@ BEGIN
         SELECT FROM jsonb_array_elements(declared_names) AS declared
         WHERE declared IN (jsonb_build_array(observer -> 'name'), jsonb_build_array(observer -> 'schema', observer -> 'name')));
 END $$;
+
+-- Those of `observers` that can compare or change a version unless they are among `declared_names`, each with `is_trigger`. A function
+-- cannot if it is IMMUTABLE or written in C, or if it is STABLE and takes no argument. A trigger's function always can.
+CREATE OR REPLACE FUNCTION muster.list_undeclared_code(observers jsonb[], declared_names jsonb) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY
+    SELECT observer || jsonb_build_object('is_trigger', is_trigger IS TRUE)
+    FROM muster.list_undeclared_observers(observers, declared_names) AS observer, LATERAL (
+        SELECT bool_and(prorettype = 'trigger'::regtype), bool_or(prorettype = 'trigger'::regtype
+            OR NOT muster.is_native(routine) AND (provolatile = 'v' OR provolatile = 's' AND pronargs > 0))
+        FROM pg_proc AS routine JOIN pg_namespace AS n ON n.oid = pronamespace
+        WHERE (nspname, proname) = ((observer ->> 'schema')::name, (observer ->> 'name')::name) AND routine.oid >= 16384) AS functions (is_trigger, is_opaque)
+    WHERE is_opaque OR observer ? 'obstacle' ORDER BY 1;
+END $$;

@@ -1,8 +1,11 @@
--- A statement with `-- rows: any` or `-- rows: at least one` can skip a row whose new version its device has predicted. The write is
--- applied, but counts as a rejection with the code `skipped` for the writes that were made before its verdict (hidden_dependencies.sql).
-
-CREATE OR REPLACE FUNCTION muster.has_skipping_statement() RETURNS boolean LANGUAGE sql STABLE
-RETURN muster.get_cached_outlines() @? '$[*].skippable_columns[*] ? (@ != null)';
+-- An applied write can skip a row whose new version its device has predicted. It then diverges (divergences.sql), and is a *skip* if:
+--   a row count shows it, for a statement with `-- rows: any` or `-- rows: at least one` (the state has `may_skip`);
+--   it meets an unseen version of a statement's row, and assigns a compared column conditionally (`has_conditional_version`);
+--   it meets such a version, and undeclared code keeps a value that the statement replaces.
+-- A skip counts as a rejection with the code `skipped`. A write is a *possible skip* if nothing can show that:
+--   a statement may leave out any rows (`inexact_scopes`);
+--   it has undeclared code, and reads a table of which it changes no row. The scope then has the `functions` that did.
+-- That is common without any conflict, so it rejects no write for a version of the device's own.
 
 -- The columns that `statements` may fail to change. One that they only compare counts if a trigger can assign it.
 CREATE OR REPLACE FUNCTION muster.list_skippable_columns(statements jsonb) RETURNS TABLE (table_id oid, column_name text)
@@ -24,14 +27,63 @@ BEGIN
          muster.list_column_origins(to_regclass(compared ->> 'table'), compared ->> 'name') AS origin;
 END $$;
 
--- The write as one of muster.list_unknown_rejections, or NULL unless a statement has changed fewer rows than its `list_arguments`
--- have elements, or none without those, and a deployed statement compares its column. `row_counts` has a number for each statement with `skippable_columns`.
+-- The members of the state of `mutation` that this file describes. Only a column that a deployed statement compares can be a version.
+CREATE OR REPLACE FUNCTION muster.describe_skips(mutation muster.mutations) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF mutation.applies_after_restore OR NOT mutation.statements @?
+        '$[*] ? (exists (@.skippable_columns[*]) || exists (@.inexact_columns[*]) || exists (@.conditional[*]))'
+    THEN
+        RETURN jsonb_build_object('may_skip', nullif(mutation.statements @? '$[*].skippable_columns[*]', false));
+    END IF;
+    RETURN (
+        WITH compared AS MATERIALIZED (SELECT DISTINCT table_id, column_name FROM muster.list_compared_columns(muster.get_cached_outlines())),
+        assigned AS (
+            SELECT kind, table_id, column_name
+            FROM jsonb_array_elements(mutation.statements) AS statement, unnest('{inexact_columns, conditional}'::text[]) AS kind,
+                 jsonb_array_elements_text(statement -> kind) AS name, muster.list_column_origins(to_regclass(statement ->> 'table'), name) AS origin
+            JOIN compared USING (table_id) WHERE column_name = origin_name)
+        SELECT jsonb_build_object(
+            'may_skip', nullif(mutation.statements @? '$[*].skippable_columns[*]', false),
+            'has_conditional_version', (SELECT true FROM assigned WHERE kind = 'conditional' LIMIT 1),
+            'inexact_scopes', (SELECT jsonb_agg(DISTINCT jsonb_build_object('table_id', table_id, 'columns', ARRAY[column_name]))
+                               FROM assigned WHERE kind = 'inexact_columns')));
+END $$;
+
+-- The `skipped_write` of an effect.
+CREATE OR REPLACE FUNCTION muster.describe_skip(mutation_id bigint, arguments text[], call_ids bigint[]) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_build_object('code', 'skipped', 'mutation', name, 'arguments', CASE
+                WHEN mutation_id = 0 THEN muster.describe_calls(call_ids, arguments)
+                ELSE jsonb_object(parameter_names, arguments[: cardinality(parameter_names)]) END)
+            FROM muster.find_mutation(mutation_id));
+END $$;
+
+-- `write` is described at muster.run_observed_mutation.
+CREATE OR REPLACE FUNCTION muster.record_skip(write jsonb, skip jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO muster.write_effects AS old
+    VALUES (write ->> 'subject', (write ->> 'device')::uuid, (write ->> 'stream_id')::uuid, (write -> 'sequence')::bigint, jsonb_build_object('skipped_write', skip))
+    ON CONFLICT (subject, device_id, stream_id, sequence) DO UPDATE SET effect = old.effect || excluded.effect;
+END $$;
+
+CREATE OR REPLACE FUNCTION muster.record_possible_skips(write jsonb, scopes jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO muster.possible_skips
+    SELECT write ->> 'subject', (write ->> 'device')::uuid, sha256(convert_to(scope::text, 'UTF8')), scope, (write ->> 'stream_id')::uuid, (write -> 'sequence')::bigint
+    FROM jsonb_array_elements(scopes) AS scope
+    ON CONFLICT (subject, device_id, scope_hash) DO UPDATE SET stream_id = excluded.stream_id, sequence = excluded.sequence;
+END $$;
+
+-- The result of muster.describe_skip, or NULL unless a statement has changed fewer rows than its `list_arguments` have elements, or none
+-- without those, and a deployed statement compares its column. `row_counts` has a number for each statement with `skippable_columns`.
+-- It rejects a transaction if a later call of it may compare that row.
 CREATE OR REPLACE FUNCTION muster.describe_skipped_write(mutation_id bigint, arguments text[], row_counts bigint[], call_ids bigint[])
 RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     statement jsonb;
     row_count bigint;
+    is_skip boolean := false;
 BEGIN
     FOR statement, row_count IN
         SELECT * FROM ROWS FROM (jsonb_path_query(mutation.statements, '$[*] ? (exists (@.skippable_columns[*]))'), unnest(row_counts))
@@ -40,31 +92,19 @@ BEGIN
             SELECT coalesce(max(CASE WHEN member -> 'is_json' = 'false' THEN cardinality(argument::text[])
                                      WHEN json_typeof(argument::json) = 'array' THEN json_array_length(argument::json) END), 1)
             FROM jsonb_array_elements(statement -> 'list_arguments') AS member, LATERAL (SELECT arguments[(member -> 'number')::integer]) AS a (argument));
-        IF EXISTS (SELECT FROM muster.list_skippable_columns(jsonb_build_array(statement))
-                   JOIN muster.list_compared_columns(muster.get_cached_outlines()) USING (table_id, column_name))
+        CONTINUE WHEN NOT EXISTS (SELECT FROM muster.list_skippable_columns(jsonb_build_array(statement))
+                                  JOIN muster.list_compared_columns(muster.get_cached_outlines()) USING (table_id, column_name));
+        is_skip := true;
+        IF EXISTS (
+            SELECT FROM jsonb_array_elements(mutation.statements) AS later
+            WHERE later -> 'call_number' > statement -> 'call_number' AND NOT EXISTS (
+                SELECT FROM jsonb_each_text(muster.describe_key(statement) -> 'parameters')
+                WHERE later -> 'table' = statement -> 'table' AND arguments[value::integer] <> arguments[(muster.describe_key(later) -> 'parameters' ->> key)::integer])
+              AND EXISTS (SELECT FROM muster.list_skippable_columns(jsonb_build_array(statement))
+                          JOIN muster.list_compared_columns(jsonb_build_array(later)) USING (table_id, column_name)))
         THEN
-            RETURN jsonb_build_object('code', 'skipped', 'mutation', mutation.name, 'arguments', CASE
-                WHEN mutation_id = 0 THEN muster.describe_calls(call_ids, arguments)
-                ELSE jsonb_object(mutation.parameter_names, arguments[: cardinality(mutation.parameter_names)]) END);
+            RAISE 'call % of the transaction has skipped a row whose version a later call compares', statement -> 'call_number' USING ERRCODE = 'MU004';
         END IF;
     END LOOP;
-    RETURN NULL;
-END $$;
-
--- Like muster.list_unknown_rejections, for the writes that have skipped a row.
-CREATE OR REPLACE FUNCTION muster.list_unknown_skips(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    first_sequence bigint := basis -> 'first_sequence';
-    seen_at_us bigint := CASE WHEN first_sequence = 0 THEN muster.find_seen_time(basis) END;
-BEGIN
-    RETURN (
-        SELECT jsonb_agg(effect -> 'skipped_write') FROM (
-            SELECT effect FROM muster.write_effects
-            WHERE (subject, device_id, stream_id) = (own_subject, device, stream) AND sequence >= first_sequence
-            UNION ALL
-            SELECT effect FROM muster.write_effects
-            WHERE first_sequence = 0 AND (subject, device_id) = (own_subject, device) AND stream_id <> stream
-              AND (muster.get_microseconds(muster.find_commit_time(xmin)) <= seen_at_us) IS NOT TRUE) AS effects
-        WHERE effect ? 'skipped_write');
+    RETURN CASE WHEN is_skip THEN muster.describe_skip(mutation_id, arguments, call_ids) END;
 END $$;

@@ -3,13 +3,19 @@
 --   change                the `code`, the `message` and possibly the `detail` with which it waits
 --   is_exclusive          it has an observer (sharing.sql), whether declared or not
 --   commits_alone         present if each of its writes needs a transaction of its own
---   code_version          otherwise, if it is exclusive, the result of muster.get_code_version for which it does not
+--   code_version          if it rests on a declaration, the result of muster.get_code_version for which that holds
 --   constraint_modes_sql  the result of muster.format_constraint_modes
 --   is_outdated           it must run dynamically
 --   has_role              present if it has a policy role
---   hidden_guards         the result of muster.describe_hidden_guards
---   has_constraint_guard  absent without muster.list_constraint_guards, and otherwise whether one is active
---   may_follow_skip       present if a deployed statement can skip a row (skipped_rows.sql)
+--   has_code              present if it can run a trigger, a cascade or a function of the application
+--   undeclared_code       the result of muster.list_undeclared_code, unless that is empty
+--   guards                that of muster.list_guards, unless that is empty
+--   scopes                those of divergences.sql
+--   updated_ids           the tables whose rows it can update, or 0 for any
+--   updating_count        the number of its statements that can update or delete a row
+--   keyed_statements      if one of those has a key, what seen_versions.sql needs of all its statements
+--   precedes_guards       present if any deployed mutation can be in doubt without a condition or constraint that shows it
+--   may_skip, inexact_scopes, has_conditional_version    described in skipped_rows.sql
 --   effect_scope          the result of muster.describe_effect_scope
 --   name_version          the result of muster.read_name_version for `words` and `has_application_calls`
 -- muster.read_transaction_state combines those of a transaction's calls, so it must know each member.
@@ -45,6 +51,11 @@ DECLARE
     is_exclusive boolean;
     code_version text;
     commits_alone boolean;
+    has_declared_code boolean := false;
+    has_code boolean;
+    undeclared_code jsonb;
+    scopes jsonb;
+    dependency_state jsonb := '{}';
     is_outdated boolean;
     has_application_calls boolean := false;
     words name[] := '{}';
@@ -82,26 +93,39 @@ BEGIN
     END LOOP;
     is_exclusive := observers <> '{}';
     commits_alone := EXISTS (SELECT FROM muster.list_undeclared_observers(observers, mutation.shared_functions));
-    IF is_exclusive AND NOT commits_alone AND change IS NULL THEN
+    IF is_exclusive AND (NOT commits_alone OR mutation.versionless_functions <> '[]') AND change IS NULL THEN
         -- The version is read before all that it stands for.
         code_version := muster.get_code_version();
-        commits_alone := NOT muster.tolerates_sharing(mutation_id, ARRAY(
+        observers := ARRAY(
             SELECT unnest(muster.list_observers(mutation.statements -> (number::integer - 1), resolved))
-            FROM unnest(bindings) WITH ORDINALITY AS b (resolved, number)));
+            FROM unnest(bindings) WITH ORDINALITY AS b (resolved, number));
+        has_declared_code := muster.has_declared_code(mutation_id, observers);
+        commits_alone := NOT has_declared_code OR EXISTS (SELECT FROM muster.list_undeclared_observers(observers, mutation.shared_functions));
     END IF;
     IF change IS NULL THEN
+        IF is_exclusive THEN
+            undeclared_code := (SELECT jsonb_agg(own) FROM muster.list_undeclared_code(
+                observers, CASE WHEN has_declared_code THEN mutation.versionless_functions ELSE '[]' END) AS own);
+        END IF;
+        scopes := (SELECT coalesce(jsonb_agg(DISTINCT scope), '[]') FROM muster.list_scopes(mutation, bindings) AS scope);
+        -- A rule can write any table, and so can a function that a statement calls.
+        IF undeclared_code IS NOT NULL OR mutation.statements @> '[{"action": "Call"}]' AND has_application_calls OR muster.reaches_rule(scopes) THEN
+            scopes := scopes || '[{}]';
+        END IF;
+        has_code := scopes @? '$[*] ? (@.has_code == true || !exists (@.table_id))' OR is_exclusive AND EXISTS (SELECT FROM muster.list_undeclared_code(observers, '[]'));
+        dependency_state := muster.describe_skips(mutation) || jsonb_build_object(
+            'undeclared_code', undeclared_code, 'scopes', scopes, 'has_code', nullif(has_code, false),
+            'guards', (SELECT jsonb_agg(DISTINCT guard) FROM muster.list_guards(mutation_id, undeclared_code, scopes) AS guard),
+            'precedes_guards', nullif(muster.has_cached_hidden_guard(), false))
+            || muster.describe_updates(mutation.statements, has_code);
         effect_scope := muster.describe_effect_scope(mutation.statements);
         words := ARRAY(SELECT DISTINCT unnest(words || (effect_scope ->> 'names')::name[]) ORDER BY 1);
     END IF;
-    RETURN jsonb_strip_nulls(jsonb_build_object(
+    RETURN jsonb_strip_nulls(dependency_state || jsonb_build_object(
         'effect_scope', effect_scope - 'names', 'has_role', nullif(mutation.statements #> '{0,role}' <> 'null', false),
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
-        'commits_alone', nullif(commits_alone, false), 'code_version', CASE WHEN NOT commits_alone THEN code_version END,
+        'commits_alone', nullif(commits_alone, false), 'code_version', CASE WHEN has_declared_code THEN code_version END,
         'constraint_modes_sql', CASE WHEN NOT commits_alone THEN muster.format_constraint_modes(mutation.statements, is_exclusive) END,
-        'hidden_guards', CASE WHEN change IS NULL AND (is_exclusive OR mutation.statements @? '$[*].paired_columns[*]')
-            THEN muster.describe_hidden_guards(mutation_id) END,
-        'has_constraint_guard', CASE WHEN change IS NULL THEN (SELECT bool_or(is_active) FROM muster.list_constraint_guards(mutation_id)) END,
-        'may_follow_skip', nullif(muster.has_skipping_statement(), false),
         'words', words::text, 'has_application_calls', has_application_calls,
         'name_version', muster.read_name_version(words, has_application_calls)));
 END $$;

@@ -81,32 +81,3 @@ BEGIN
     END LOOP;
     RETURN checks;
 END $$;
-
--- What can put the writes of `basis` in doubt:
---   rejections         the result of muster.list_unknown_rejections, and if `may_follow_skip` that of muster.list_unknown_skips
---   hidden_writers     those that muster.is_in_doubt needs
---   may_precede_doubt  a later write may be in doubt, so these must be traced
-CREATE OR REPLACE FUNCTION muster.describe_doubts(basis jsonb, push_subject text, push_device_id uuid, push_stream_id uuid, may_follow_skip boolean)
-RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-    rejections jsonb := muster.list_unknown_rejections(basis, push_subject, push_device_id, push_stream_id);
-    doubts jsonb;
-    hidden_writers jsonb;
-BEGIN
-    IF may_follow_skip THEN
-        rejections := nullif(coalesce(rejections, '[]') || coalesce(muster.list_unknown_skips(basis, push_subject, push_device_id, push_stream_id), '[]'), '[]');
-    END IF;
-    doubts := jsonb_build_object('rejections', rejections);
-    IF rejections IS NULL THEN
-        RETURN '{}';
-    ELSIF basis -> 'precedes_unshown_guard' = 'true' THEN
-        hidden_writers := muster.filter_hidden_writers(rejections);
-        IF hidden_writers IS NOT NULL AND basis -> 'has_unshown_guard' = 'true' THEN
-            doubts['hidden_writers'] := hidden_writers;
-        END IF;
-        IF hidden_writers IS NOT NULL OR EXISTS (SELECT FROM muster.mutations WHERE statements @> '[{"action": "Call"}]') THEN
-            doubts['may_precede_doubt'] := 'true';
-        END IF;
-    END IF;
-    RETURN doubts;
-END $$;

@@ -10,6 +10,7 @@
 --   basis_us              the least result of muster.find_version_basis
 --   rekeyed_ids           the tables in which it has updated a key
 --   versions              per table `id`, the `changed_tids` and the sum of their xids, and that of the other rows of `conditions`
+--   doubt_trace           if it is both from a lost history and in doubt, its trace for the latter
 
 -- A write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where those are
 -- possible. Planning a merge join reads an index without a predicate lock. The run that commits must have the same plans.
@@ -132,7 +133,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     node_role text := current_setting('role');
 BEGIN
-    PERFORM set_config('muster.is_lost_write', 'on', true) WHERE NOT checks ? 'has_seen_time' OR checks ? 'lost_at_us';
+    PERFORM set_config('muster.is_lost_write', 'on', true) WHERE checks ?| '{latest_us,known_at_us}';
     checks := checks - '{rejected_writes,recorded_arguments,recorded_claims}'::text[];
     IF checks ? 'effect' THEN
         SELECT * INTO no_row_reason, effect FROM muster.measure_mutation(mutation_id, arguments, 0, checks);
@@ -214,14 +215,15 @@ BEGIN
     USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid), backup.marked_xid, backup.finished_xid, backup.loaded_xid;
 END $$;
 
--- The updates and deletions of `statements` whose arguments give the whole key, with the `condition` for that row.
-CREATE OR REPLACE FUNCTION muster.list_keyed_targets(statements jsonb, arguments text[]) RETURNS TABLE (table_id oid, condition text)
-LANGUAGE plpgsql STABLE ROWS 1 AS $$
+-- The updates, upserts and deletions of `statements` whose arguments give the whole key, with the `condition` for that row.
+CREATE OR REPLACE FUNCTION muster.list_keyed_targets(statements jsonb, arguments text[]) RETURNS TABLE (table_id oid, condition text, number bigint)
+LANGUAGE plpgsql STABLE ROWS 1 SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN QUERY
-    SELECT to_regclass(statement ->> 'table')::oid, muster.format_condition(key)
-    FROM jsonb_array_elements(statements) AS statement, muster.create_key(statement, arguments) AS key
-    WHERE statement ->> 'action' IN ('Update', 'Delete') AND statement -> 'has_unknown_targets' = 'false' AND key = jsonb_strip_nulls(key);
+    SELECT to_regclass(statement ->> 'table')::oid, string_agg(format('%I = %L', key, arguments[value::integer]), ' AND '), index
+    FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (statement, index), jsonb_each_text(nullif(statement -> 'key', 'null'))
+    WHERE (statement ->> 'action' = 'Delete' OR statement -> 'updated' <> '[]') AND statement -> 'has_unknown_targets' = 'false'
+    GROUP BY index, statement ->> 'table' HAVING bool_and(arguments[value::integer] IS NOT NULL) ORDER BY index;
 END $$;
 
 -- Completes the result of muster.run_with_locks. Being STABLE, it has the snapshot from before the write if both are called in
@@ -253,7 +255,8 @@ BEGIN
         SELECT * FROM jsonb_to_recordset(trace -> 'tables') AS tables (
             id oid, updated bigint, deleted bigint, fetched bigint, scans bigint, unlocked_count bigint, pages bigint[], tuples tid[],
             is_whole boolean, is_opaque boolean)
-        WHERE is_opaque OR is_whole OR scans + fetched > 0 OR pages IS NOT NULL OR tuples IS NOT NULL
+        WHERE (is_opaque OR is_whole OR scans + fetched > 0 OR pages IS NOT NULL OR tuples IS NOT NULL)
+          AND (updated > 0 OR muster.is_in_scope(lost_write -> 'doubt', id, deleted > 0) IS NOT FALSE)
     LOOP
         IF used.is_opaque OR NOT has_table_privilege(used.id, 'SELECT') THEN
             newer_read_ids := newer_read_ids || used.id;
@@ -277,7 +280,9 @@ BEGIN
                coalesce(sum(changed_sum), 0) AS changed_sum, coalesce(sum(unchanged_sum), 0) AS unchanged_sum INTO inspected
         FROM unnest(conditions) AS condition, muster.inspect_rows(used.id, condition, key_columns, lost_write) AS result;
         -- Each change needs a fetch, so without further ones the other rows of a locked page or table are unread.
-        reads_other_rows := used.fetched > used.updated + used.deleted;
+        reads_other_rows := used.fetched > used.updated + used.deleted
+            -- A statement's conditions on the rows that it leaves out are no hidden guards.
+            AND (used.scans BETWEEN 1 AND cardinality(array_positions((lost_write ->> 'target_ids')::oid[], used.id))) IS NOT TRUE;
         IF NOT inspected.has_newer_change AND (used.is_whole OR used.unlocked_count > 0) THEN
             page_count := pg_relation_size(used.id) / current_setting('block_size')::integer;
             end_page := page_count;
@@ -321,13 +326,12 @@ BEGIN
                                        'rekeyed_ids', rekeyed_ids::text, 'versions', versions, 'basis_us', basis_us);
 END $$;
 
--- The trace of a write. Its transaction is SERIALIZABLE, and must be rolled back.
-CREATE OR REPLACE FUNCTION muster.trace_write(mutation_id bigint, arguments text[], checks jsonb, device uuid) RETURNS jsonb
+-- The trace of a write, for the age that `lost_write` gives it. Its transaction is SERIALIZABLE, and must be rolled back.
+CREATE OR REPLACE FUNCTION muster.trace_write(mutation_id bigint, arguments text[], checks jsonb, device uuid, lost_write jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
     mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
-    is_checked boolean := muster.is_checked(checks, mutation.applies_after_restore);
-    lost_write jsonb := muster.describe_lost_write(checks, device);
+    is_checked boolean := lost_write ? 'doubt' OR muster.is_checked(checks, mutation.applies_after_restore);
     targets jsonb := (SELECT jsonb_agg(target) FROM muster.list_keyed_targets(mutation.statements, arguments) AS target);
     read_index_ids oid[] := muster.read_conflicting_rows(mutation.statements, arguments);
     unlocked_counts jsonb;
@@ -388,10 +392,8 @@ DECLARE
 BEGIN
     PERFORM muster.check_node_role();
     FOR traced IN SELECT * FROM jsonb_to_recordset(versions) AS tables (id oid, conditions text[], unchanged_sum numeric) WHERE conditions <> '{}' LOOP
-        -- A visible row whose transaction is still running is this transaction's.
-        EXECUTE format(
-            'SELECT coalesce(sum(row_xid::text::numeric), 0) FROM (%s) AS unchanged (row_xid)
-             WHERE CASE WHEN age(row_xid) BETWEEN -1000000 AND $1 THEN pg_xact_status(muster.extend_xid(row_xid)::text::xid8) <> ''in progress'' ELSE true END',
+        EXECUTE format('SELECT coalesce(sum(row_xid::text::numeric), 0) FROM (%s) AS unchanged (row_xid)
+                        WHERE CASE WHEN age(row_xid) > $1 THEN true ELSE NOT muster.is_running_xid(row_xid) END',
             (SELECT string_agg(format('SELECT xmin FROM ONLY %s WHERE %s', traced.id::regclass, condition), ' UNION ALL ') FROM unnest(traced.conditions) AS condition))
         INTO xid_sum USING age(pg_current_xact_id()::xid);
         IF xid_sum <> traced.unchanged_sum THEN

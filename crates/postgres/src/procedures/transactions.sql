@@ -85,14 +85,17 @@ BEGIN
             'is_outdated', bool_or(state -> 'is_outdated' = 'true' OR state ? 'has_role'),
             -- With it, the deferred constraints are checked before the commit.
             'constraint_modes_sql', CASE WHEN bool_or(state ?| '{constraint_modes_sql,commits_alone}') THEN '' END,
-            'hidden_guards', nullif(jsonb_strip_nulls(jsonb_build_object(
-                'has_function', bool_or((state #> '{hidden_guards,has_function}')::boolean),
-                'records_versions', bool_or((state #> '{hidden_guards,records_versions}')::boolean),
-                'trigger_arguments', (
-                    SELECT jsonb_agg(number::integer + call_offset ORDER BY call_number, number)
-                    FROM calls JOIN states USING (call_id), jsonb_array_elements(state #> '{hidden_guards,trigger_arguments}') AS number))), '{}'),
-            'has_constraint_guard', nullif(bool_or(state ? 'has_constraint_guard'), false),
-            'may_follow_skip', nullif(bool_or(state ? 'may_follow_skip'), false),
+            'has_code', nullif(bool_or(state ? 'has_code'), false),
+            'undeclared_code', (SELECT jsonb_agg(DISTINCT own) FROM states, jsonb_array_elements(state -> 'undeclared_code') AS own),
+            -- muster.list_guards has them with the transaction's own arguments, and one call's key can protect another's row.
+            'guards', CASE WHEN bool_or(state -> 'guards' @> '[{"kind": "code"}]') THEN '[{"kind": "code"}]'::jsonb ELSE '[]' END,
+            'scopes', (SELECT coalesce(jsonb_agg(DISTINCT own - 'key'), '[]') FROM states, jsonb_array_elements(state -> 'scopes') AS own),
+            'updated_ids', ARRAY(SELECT DISTINCT unnest((state ->> 'updated_ids')::oid[]) FROM states)::text,
+            'updating_count', (SELECT sum((state -> 'updating_count')::integer) FROM calls JOIN states USING (call_id)),
+            'precedes_guards', nullif(bool_or(state ? 'precedes_guards'), false),
+            'may_skip', nullif(bool_or(state ? 'may_skip'), false),
+            'has_conditional_version', nullif(bool_or(state ? 'has_conditional_version'), false),
+            'inexact_scopes', (SELECT jsonb_agg(DISTINCT own) FROM states, jsonb_array_elements(state -> 'inexact_scopes') AS own),
             'effect_scope', CASE
                 WHEN bool_or(state -> 'effect_scope' ? 'counts_every_table') THEN '{"counts_every_table": true}'
                 WHEN bool_or(state ? 'effect_scope') THEN jsonb_build_object(

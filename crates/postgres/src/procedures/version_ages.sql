@@ -37,6 +37,13 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
 RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(id);
 
+-- Whether the xid of a visible row version is this transaction's.
+CREATE OR REPLACE FUNCTION muster.is_running_xid(id xid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE WHEN age(id) BETWEEN -1000000 AND age(pg_current_xact_id()::xid)
+                THEN pg_xact_status(muster.extend_xid(id)::text::xid8) = 'in progress' ELSE false END;
+END $$;
+
 -- The basis of a version that rests on no replay of another device.
 CREATE OR REPLACE FUNCTION muster.get_empty_basis() RETURNS bigint LANGUAGE sql IMMUTABLE RETURN 9223372036854775807;
 
@@ -55,7 +62,7 @@ BEGIN
         'branched_at_us', (
             SELECT min(branched_at_us) FROM muster.lost_branches
             WHERE CASE WHEN own_epoch IS NULL THEN muster.get_epoch_time(first_epoch) < coalesce(decided_us, earliest_us)
-                                                   AND NOT checks ?| '{is_in_doubt,is_current}'
+                                                   AND NOT checks ?| '{has_seen_time,is_current}'
                        ELSE own_epoch BETWEEN first_epoch AND last_epoch AND own_epoch NOT IN (SELECT epoch FROM muster.clock_marks) END),
         'known_at_us', CASE WHEN checks ? 'latest_us' THEN coalesce(decided_us, muster.get_microseconds(muster.find_backup_time()), 0)
                             ELSE earliest_us END);
@@ -92,6 +99,7 @@ RETURNS bigint LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan 
 BEGIN
     IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write -> 'branched_at_us' = 'null'
         OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
+        OR lost_write ? 'own_changes' AND muster.is_own_seen_version(row_xid, table_id, lost_write)
     THEN
         RETURN muster.get_empty_basis();
     END IF;

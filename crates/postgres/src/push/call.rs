@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use muster_plan::DefinitionId;
-use muster_protocol::{StreamCursor, StreamId, Wait};
+use muster_protocol::{Basis, StreamCursor, StreamId, Wait};
 use muster_writes::{Attempts, Progress, PushOutcome, StopReason, TransactionResult};
 use serde_json::{Value as Json, json};
 use tokio_postgres::Row;
@@ -103,11 +103,15 @@ impl WriteArrays {
     }
 }
 
-/// The bases of the mutations in `range`, in the form that `hidden_dependencies.sql` describes.
+/// The bases of the mutations in `range`, in the form that `divergences.sql` describes.
 fn encode_bases(request: &PushRequest, range: &Range<usize>) -> Option<Json> {
     let first_start = request.bases.range(..=range.start).next_back().map(|(&start, _)| start);
     let bases = request.bases.range(first_start.unwrap_or(range.start)..range.end);
-    let bases = Vec::from_iter(bases.map(|(&start, basis)| {
+    // A device of 0.4.0 sends none until a write follows an undecided one.
+    let first_basis = (request.bases.values().next().filter(|_| first_start.is_none()))
+        .map(|basis| (0, Basis { first_undecided_sequence: i64::MAX as u64, ..*basis }));
+    let bases = first_basis.into_iter().chain(bases.map(|(&start, &basis)| (start, basis)));
+    let bases = Vec::from_iter(bases.map(|(start, basis)| {
         json!({
             "first_index": start.saturating_sub(range.start) + 1,
             "first_sequence": basis.first_undecided_sequence,

@@ -55,6 +55,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/21_transactions.sql"),
     include_str!("migrations/22_compatible_versions.sql"),
     include_str!("migrations/23_move_proofs.sql"),
+    include_str!("migrations/24_dependent_writes.sql"),
 ];
 /// The last migration that a node must know. Nodes that know it keep running beside the later ones, which
 /// therefore only add to the schema. Release 0.4.0 takes the number of rows in `muster.migrations` for the
@@ -287,6 +288,10 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
              muster.waits TO {role}"
         ),
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
+        format!(
+            "GRANT INSERT, UPDATE, DELETE ON muster.device_commits, muster.possible_skips, \
+             muster.rejected_scopes TO {role}"
+        ),
         format!("GRANT INSERT ON muster.recovered_versions, muster.deletions TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.nodes, muster.view_hints, muster.censuses TO {role}"

@@ -100,17 +100,24 @@ fn write_that_has_failed_after_others_runs_alone_and_the_rest_shares_again() {
 }
 
 #[test]
-fn writes_from_a_lost_one_on_are_serializable_and_alone() {
+fn writes_are_traced_alone_until_one_needs_no_trace() {
     let mut queue = create_queue(1);
-    let mut push = create_push(1, 1, 6);
+    let mut push = create_push(1, 1, 9);
     push.mutation_ids[3..5].fill(None);
     queue.add_push(push);
-    let first = take_expected(&mut queue, 1, 0..6);
-    commit_through(&mut queue, first, 1, Some(StopReason::NeedsSerializable));
-    for (range, is_serializable) in [(1..2, true), (2..3, true), (3..5, false), (5..6, true)] {
-        let transaction = take_expected(&mut queue, 1, range);
+    let needs_trace = Some(StopReason::NeedsSerializable);
+    let first = take_expected(&mut queue, 1, 0..9);
+    commit_through(&mut queue, first, 1, needs_trace);
+    for (range, is_serializable, stop_reason) in [
+        (1..2, true, needs_trace),
+        (2..3, true, needs_trace),
+        (3..5, false, None),
+        (5..6, true, None),
+        (6..9, false, None),
+    ] {
+        let transaction = take_expected(&mut queue, 1, range.clone());
         assert_eq!(transaction.is_serializable(), is_serializable);
-        commit_all(&mut queue, transaction);
+        commit_through(&mut queue, transaction, range.end as u64, stop_reason);
     }
 }
 
