@@ -1,4 +1,4 @@
-"""`muster deploy --retire-old=NAME` retires the old version, also if the deployment would not ask about it.
+"""`muster deploy --retire-old=NAME` retires the old version.
 
 The new version only removes the assignment of a constant.
 Control: the new version also has another condition.

@@ -1,7 +1,7 @@
 //! What decides which rows a definition reaches, in a form that two versions of it can be compared
-//! by, and which of their values it exposes. The order is part of neither.
+//! by, and which of their values it exposes. The order counts only if it selects the rows of a ranking.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{
     AssignedValue, ColumnRef, Expr, GroupValue, MutationPlan, Name, Output, QueryPlan, SqlNames,
@@ -10,7 +10,6 @@ use muster_plan::{
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use crate::expr_tree::contains_unknown;
 use crate::source::tokenize;
 use crate::stored::restore_parameter_names;
 
@@ -20,7 +19,18 @@ pub struct Predicate(BTreeSet<String>);
 impl Predicate {
     pub fn from_query(plan: &QueryPlan) -> Self {
         let (names, mut parts) = (PlanNames(plan), BTreeSet::new());
-        parts.extend(plan.reexecution.iter().map(|item| format!("{:?} {}", item.role, item.sql)));
+        if let Some(reexecution) = &plan.reexecution {
+            let mut sql = reexecution.sql.clone();
+            for (index, range) in list_placeholders(&reexecution.sql).into_iter().rev() {
+                sql.replace_range(range, &names.get_parameter_sql(index));
+            }
+            parts.insert(format!("{:?} {sql}", reexecution.role));
+        } else if plan.is_limit_a_boundary() && !plan.has_only_own_rows() {
+            parts.extend(plan.order.iter().enumerate().map(|(position, key)| {
+                let sql = plan.fields[key.index].expr.to_sql(&names);
+                format!("order {position} {sql} {} {}", key.is_descending, key.nulls_first)
+            }));
+        }
         let limit = plan.limit.filter(|_| plan.is_limit_a_boundary());
         parts
             .extend(limit.map(|limit| format!("window {limit} {}", plan.spare_count.unwrap_or(0))));
@@ -69,7 +79,7 @@ impl Predicate {
     }
 }
 
-/// The values that a query selects, or the assignments through which a mutation writes an argument.
+/// The values that a query sends, or the assignments of a mutation.
 #[derive(Debug)]
 pub struct ExposedColumns(BTreeSet<String>);
 
@@ -88,6 +98,8 @@ impl ExposedColumns {
                 })
                 .collect(),
         };
+        // A field can also be sent for a condition or the order.
+        columns.extend((0..plan.fields.len()).map(|index| format!("sent {}", get_sql(index))));
         let tables = plan.sources.iter().map(|source| &source.table.name);
         let unhashed = tables.filter(|table| !plan.list_hashed_tables().contains(table));
         columns.extend(unhashed.map(|table| format!("the key of {table}")));
@@ -95,40 +107,7 @@ impl ExposedColumns {
     }
 
     pub fn from_mutation(plan: &MutationPlan) -> Self {
-        let is_argument = |expr: &Expr| matches!(*expr, Expr::Parameter(index) if !plan.parameters[index].is_claim);
-        let mut columns = BTreeSet::new();
-        // A value that only the server computes may contain an argument.
-        for (index, statement) in plan.statements.iter().enumerate() {
-            let is_known = |name: &Name| {
-                let values = statement.iter_branches().flat_map(|branch| {
-                    let assignments = branch.assignments.iter();
-                    assignments
-                        .filter(|(column, _)| branch.rows[0].table.columns[*column].name == *name)
-                });
-                let values = Vec::from_iter(values.map(|(_, value)| value));
-                !values.is_empty() && !values.into_iter().any(contains_unknown)
-            };
-            let names = statement.create_outline(&plan.parameters).assigned_columns.into_iter();
-            columns
-                .extend(names.filter(|name| !is_known(name)).map(|name| format!("{index} {name}")));
-        }
-        for (index, Statement { rows, assignments, .. }) in iter_branches(plan) {
-            let assignments = assignments.iter().filter(|(_, value)| value.contains(is_argument));
-            columns.extend(
-                assignments
-                    .map(|(item, _)| format!("{index} {}", rows[0].table.columns[*item].name)),
-            );
-        }
-        // An upsert may insert a column and not update it.
-        for (index, statement) in plan.statements.iter().enumerate() {
-            for name in statement.create_outline(&plan.parameters).updated_columns {
-                if columns.contains(&format!("{index} {name}")) {
-                    columns.insert(format!("updated {index} {name}"));
-                }
-            }
-        }
-        columns.extend(list_argument_expressions(plan));
-        Self(columns)
+        Self(list_assignments(plan))
     }
 
     pub fn is_subset(&self, other: &Self) -> bool {
@@ -136,30 +115,42 @@ impl ExposedColumns {
     }
 }
 
-/// Each assignment that can write an argument, as text without the arguments' names. Another expression,
-/// such as `least(:amount, 100)` or `now()`, can leave a device fewer values to choose from.
-fn list_argument_expressions(plan: &MutationPlan) -> Vec<String> {
-    let mut expressions = Vec::new();
+/// Each assignment of `plan` as text. Another expression, such as `least(:amount, 100)`, can leave a device fewer values
+/// to choose from. So can one argument in the place of two, so an argument is named by the first of its uses.
+fn list_assignments(plan: &MutationPlan) -> BTreeSet<String> {
+    let (mut assignments, mut labels) = (Vec::new(), BTreeMap::<usize, String>::new());
     for (index, statement) in plan.statements.iter().enumerate() {
         let outline = statement.create_outline(&plan.parameters);
-        for AssignedValue { column, range } in outline.assigned_values {
-            let is_inserted =
-                outline.inserted_ranges.iter().any(|inserted_range| inserted_range.1 == range);
-            let mut sql = statement.sql[range].to_owned();
-            let mut has_argument = tokenize(&sql).0.iter().any(|(token, _)| {
-                matches!(&token.token, Token::Word(word) if word.value.eq_ignore_ascii_case("excluded"))
-            });
-            for (parameter, range) in list_placeholders(&sql).into_iter().rev() {
-                let parameter = &plan.parameters[parameter];
-                has_argument |= !parameter.is_claim;
-                let name = if parameter.is_claim { &parameter.name } else { "" };
-                sql.replace_range(range, &format!(":{name}"));
-            }
-            expressions
-                .extend(has_argument.then(|| format!("{index} {is_inserted} {column} = {sql}")));
+        for AssignedValue { column, range } in &outline.assigned_values {
+            let is_inserted = outline.inserted_ranges.iter().any(|inserted| inserted.1 == *range);
+            assignments
+                .push((format!("{index} {is_inserted} {column}"), &statement.sql[range.clone()]));
+        }
+        // A value that the outline does not locate can be anywhere.
+        let is_located =
+            |name: &Name| outline.assigned_values.iter().any(|value| value.column == *name);
+        if !outline.assigned_columns.iter().all(is_located) {
+            assignments.push((index.to_string(), &statement.sql));
+        }
+        // The predicate compares the guard with its names.
+        for (parameter, _) in list_placeholders(find_guard(&statement.sql)) {
+            labels.insert(parameter, plan.parameters[parameter].get_sql_name());
         }
     }
-    expressions
+    assignments.sort();
+    let format_assignment = |(target, sql): (String, &str)| {
+        let mut text = sql.to_owned();
+        for (position, (index, range)) in list_placeholders(sql).into_iter().enumerate().rev() {
+            let parameter = &plan.parameters[index];
+            let label = labels.entry(index).or_insert_with(|| match parameter.is_claim {
+                true => parameter.get_sql_name(),
+                false => format!("({target} {position})"),
+            });
+            text.replace_range(range, &format!(":{label}"));
+        }
+        format!("{target} = {text}")
+    };
+    assignments.into_iter().map(format_assignment).collect()
 }
 
 /// Each statement and each update that it makes after a conflict, with the statement's index.

@@ -18,7 +18,7 @@ pub async fn recheck_access(
     client: &Client,
     schema: &Schema,
     catalog: &Catalog,
-    source: CatalogSource,
+    source: &CatalogSource,
 ) -> Result<BTreeMap<DefinitionId, Option<String>>, Error> {
     let access = schema.access.merge_earlier_file(schema, &source.access_text);
     let mut schema = Schema { access, ..schema.clone() };
@@ -28,7 +28,8 @@ pub async fn recheck_access(
     let read = catalog.queries.iter().flat_map(|plan| plan.iter_read_tables());
     schema.search_path.extend(read.chain(written).map(|table| table.schema.clone()));
     let compiler =
-        run_compiler(client, &schema, &[source.queries_sql, source.mutations_sql]).await?;
+        run_compiler(client, &schema, &[source.queries_sql.clone(), source.mutations_sql.clone()])
+            .await?;
     let queries =
         catalog.queries.iter().map(|plan| (plan.id, QUERIES_FILE, plan.get_definition_name()));
     let mutations = catalog.mutations.iter().map(|plan| (plan.id, MUTATIONS_FILE, &*plan.name));

@@ -38,7 +38,7 @@ impl DecisionArguments {
         let states = DefinitionStates::load_for_deployment(client, access).await?;
         let retired_names = self.retire_old.as_deref().unwrap_or_default();
         let outdated = states.list_outdated_definitions(client, catalog, retired_names).await?;
-        self.check_names(catalog, &outdated)?;
+        self.check_names(catalog, &states)?;
         for name in
             retired_names.iter().filter(|name| outdated.iter().all(|old| *old.name != ***name))
         {
@@ -105,11 +105,7 @@ impl DecisionArguments {
         options.into_iter().filter_map(|(names, decision)| Some((names.as_deref()?, decision)))
     }
 
-    fn check_names(
-        &self,
-        catalog: &Catalog,
-        outdated: &[OutdatedDefinition],
-    ) -> anyhow::Result<()> {
+    fn check_names(&self, catalog: &Catalog, states: &DefinitionStates) -> anyhow::Result<()> {
         if let (Some(kept), Some(retired)) = (&self.keep_old, &self.retire_old) {
             ensure!(
                 kept != retired && !kept.iter().any(|name| retired.contains(name)),
@@ -120,7 +116,7 @@ impl DecisionArguments {
             ensure!(
                 catalog.has_query(name)
                     || catalog.find_mutation(name).is_some()
-                    || outdated.iter().any(|definition| *definition.name == **name),
+                    || states.has_name(name),
                 "no definition is named {name:?}"
             );
         }

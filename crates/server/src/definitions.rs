@@ -170,6 +170,16 @@ impl Definitions {
         self.retired_ids.contains(&id)
     }
 
+    pub fn is_suspended(&self, id: DefinitionId) -> bool {
+        self.suspensions.contains_key(&id)
+    }
+
+    /// The deployed query that a subscription to `id` is for, which can name an adapted form or a larger window.
+    pub fn get_subscribed_id(&self, id: DefinitionId) -> DefinitionId {
+        let mut ids = [id].into_iter().chain(id.iter_extended_windows().map(|(id, _)| id));
+        self.adaptations.get_deployed_id(ids.find(|id| self.queries.contains_key(id)).unwrap_or(id))
+    }
+
     /// Whether both tokens bind every query to the same view.
     pub fn has_equal_claims(&self, config: &AuthConfig, first: &Token, second: &Token) -> bool {
         let mut names = self.query_claims.iter().map(|claim| &*claim.name);

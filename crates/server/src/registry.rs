@@ -220,7 +220,7 @@ impl<'a> Registry<'a> {
         *saved = revocations;
     }
 
-    /// Also ends the subscriptions to retired queries: the device reconnects and is told why.
+    /// Also ends the subscriptions to retired and suspended queries: the device reconnects and is told why.
     async fn report_usage(&mut self) -> Result<(), ServerError> {
         self.usage_reported_at = Instant::now();
         let definitions = self.node.definitions.load_full();
@@ -228,9 +228,11 @@ impl<'a> Registry<'a> {
         for session in self.node.sessions.list_sessions() {
             for &id in lock(&session.subscriptions).values() {
                 *counts.entry(id).or_default() += 1;
-                if definitions.is_retired(id) {
-                    session
-                        .close(create_error(ErrorCode::Unavailable, "a query is retired").into());
+                if definitions.is_retired(id) || definitions.is_suspended(id) {
+                    session.close(
+                        create_error(ErrorCode::Unavailable, "a query is retired or suspended")
+                            .into(),
+                    );
                 }
             }
             tokio::task::coop::consume_budget().await;

@@ -89,6 +89,12 @@ fn deployment_that_removes_a_definition_or_a_column_must_keep_or_retire_the_old_
     }
     let reordered = QUERY.replace("SELECT title", "SELECT kind AS job_kind, title");
     expect_success(cluster.try_deployment(&reordered, &mutation, &[]));
+    // A name retires a version that the deployment does not ask about.
+    let output = cluster.try_deployment(&reordered, &mutation, &["--retire-old=my_jobs"]);
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        "retiring the old version of my_jobs",
+    );
 
     expect_success(cluster.try_deployment(&renamed, &mutation, &["--retire-old"]));
     expect_success(cluster.try_deployment(&renamed, &mutation, &[]));

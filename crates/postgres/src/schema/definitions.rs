@@ -55,6 +55,8 @@ pub struct DefinitionStates {
     captured_ids: BTreeSet<DefinitionId>,
     /// Oldest first.
     catalogs: Vec<Catalog>,
+    /// The SQL of each catalog that has kept it. Only a deployment loads it.
+    sources: Vec<Option<CatalogSource>>,
 }
 
 /// A served definition that a new catalog removes or may narrow, or a suspended one that it does not
@@ -111,9 +113,11 @@ impl DefinitionStates {
             "SELECT content, CAST({source_sql} AS jsonb) FROM muster.catalogs AS own
              WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment"
         );
-        let (mut sources, mut recorded_suspensions) = (Vec::new(), BTreeMap::new());
+        let mut recorded_suspensions = BTreeMap::new();
         for row in read_table("muster.catalogs", &sql).await? {
-            sources.push(row.try_get::<_, Option<Json<CatalogSource>>>(1)?.map(|json| json.0));
+            states
+                .sources
+                .push(row.try_get::<_, Option<Json<CatalogSource>>>(1)?.map(|json| json.0));
             let catalog = Catalog::from_json(row.get::<_, &str>(0).as_bytes());
             states
                 .catalogs
@@ -147,7 +151,7 @@ impl DefinitionStates {
                 recorded_suspensions.insert(id, suspension.filter(|_| is_recorded));
             }
         }
-        states.recompile_sources(client, sources, recorded_suspensions).await?;
+        states.recompile_sources(client, recorded_suspensions).await?;
         if !states.relinked_ids.is_empty() {
             let schema = states.load_declared_schema(client).await?;
             for catalog in &states.catalogs {
@@ -183,17 +187,16 @@ impl DefinitionStates {
         Ok(states)
     }
 
-    /// Checks the definitions that release 0.4.0 has deployed. `sources` has the SQL of each catalog that has kept
-    /// it, and `candidates` the recorded suspension of each definition that has not passed today's check.
+    /// Checks the definitions that release 0.4.0 has deployed. `candidates` has the recorded
+    /// suspension of each definition that has not passed today's check.
     async fn recompile_sources(
         &mut self,
         client: &Client,
-        sources: Vec<Option<CatalogSource>>,
         mut candidates: BTreeMap<DefinitionId, Option<String>>,
     ) -> Result<(), Error> {
         let mut schema = None;
         // The newest deployment of a definition has the annotations that count.
-        for (catalog, source) in self.catalogs.iter().zip(sources).rev() {
+        for (catalog, source) in self.catalogs.iter().zip(&self.sources).rev() {
             let Some(source) = source else { continue };
             let own =
                 Vec::from_iter(list_ids(catalog).filter_map(|id| candidates.remove_entry(&id)));
@@ -261,6 +264,13 @@ impl DefinitionStates {
             .map(|catalog| catalog.id)
     }
 
+    /// Whether a catalog that is not retired has a version of the definition `name`, which may be retired.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.catalogs
+            .iter()
+            .any(|catalog| catalog.has_query(name) || catalog.find_mutation(name).is_some())
+    }
+
     /// The catalogs that are not retired, oldest first.
     pub(super) fn get_catalogs(&self) -> &[Catalog] {
         &self.catalogs
@@ -301,13 +311,25 @@ impl DefinitionStates {
                 .or(is_named.then_some("it changes"))
         };
         let mut outdated = BTreeMap::new();
-        for earlier in &self.catalogs {
+        let new_source: Option<CatalogSource> =
+            catalog.source.as_deref().and_then(|json| serde_json::from_str(json).ok());
+        for (earlier, old_source) in self.catalogs.iter().zip(&self.sources) {
             for old in &earlier.queries {
                 // A device evaluates a derived query by itself.
                 if old.parent.is_none() {
                     let describe =
                         |plan| (Predicate::from_query(plan), ExposedColumns::from_query(plan));
-                    let new = catalog.find_query(&old.name).map(|new| describe(new));
+                    let new = catalog.find_query(&old.name).map(|new| {
+                        let outlines = [(earlier, old_source, old), (catalog, &new_source, new)]
+                            .map(|(catalog, source, plan)| {
+                                outline_query(catalog, source.as_ref()?, plan)
+                            });
+                        describe(if outlines[0].is_some() && outlines[0] == outlines[1] {
+                            old
+                        } else {
+                            new
+                        })
+                    });
                     let name = old.get_definition_name();
                     let change =
                         find_narrowing(describe(old), new).or(find_other_change(old.id, name));
@@ -371,6 +393,25 @@ fn find_narrowing(
         Some((_, columns)) if !old.1.is_subset(&columns) => Some("a column is removed or changed"),
         Some(_) => None,
     }
+}
+
+/// Two versions of a query with equal outlines differ only in the types and constraints of their columns.
+/// `None` if the query has policies, which its SQL does not show.
+fn outline_query(
+    catalog: &Catalog,
+    source: &CatalogSource,
+    plan: &QueryPlan,
+) -> Option<serde_json::Value> {
+    let mut secured = catalog.secured_tables.iter().filter(|table| table.query == plan.name);
+    let mut statements = source.query_statements.iter();
+    let statement = statements.find(|statement| statement.name == plan.get_definition_name())?;
+    let parameters = Vec::from_iter(plan.parameters.iter().map(|item| item.get_sql_name()));
+    let tables = Vec::from_iter(plan.sources.iter().map(|source| {
+        (&source.table.name, Vec::from_iter(source.table.columns.iter().map(|column| &column.name)))
+    }));
+    let sent = (plan.fields.len(), plan.list_hashed_tables(), plan.limit, plan.spare_count);
+    (plan.reexecution.is_none() && !plan.is_part() && secured.all(|table| table.compiled.is_none()))
+        .then(|| serde_json::json!((&statement.sql, parameters, tables, sent)))
 }
 
 fn has_same_sql(old: &MutationPlan, new: &MutationPlan) -> bool {

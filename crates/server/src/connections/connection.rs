@@ -336,7 +336,7 @@ impl Connection {
         for subscription in subscriptions {
             let id = subscription.id;
             let mut open = lock(&self.session.subscriptions);
-            if open.insert(id, get_deployed_id(subscription.definition)).is_some() {
+            if open.insert(id, definitions.get_subscribed_id(subscription.definition)).is_some() {
                 let message = format!("subscription id {id} is in use");
                 return Err(create_error(ErrorCode::MalformedMessage, message));
             }
