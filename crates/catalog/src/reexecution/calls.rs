@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use muster_plan::{Expr, Type};
+use muster_plan::{Collation, Expr, Function, Type};
 
 use super::resolution::{FIRST_USER_OID, FUNCTION_FIELDS, ResolvedFunction};
 use super::translation::{Context, Scope, Translator, create_block};
@@ -82,6 +82,19 @@ const TABLE_FREE_LIBRARIES: &[&str] = &[
     "$libdir/seg",
     "$libdir/unaccent",
 ];
+
+/// The call of the built-in function `name`, if a claim that equals it restricts the row of its first argument.
+fn create_column_term(name: &str, arguments: &[Value]) -> Option<Expr> {
+    let function = match name {
+        "lower" => Function::Lower,
+        "upper" => Function::Upper,
+        "jsonb_object_field_text" => Function::JsonGetText,
+        _ => return None,
+    };
+    arguments.first()?.find_column()?;
+    let arguments = arguments.iter().map(|argument| argument.expr.clone()).collect();
+    Some(Expr::Call { function, arguments, result_type: Type::Text(None), collation: Collation::C })
+}
 
 fn has_prefix(name: &str, prefixes: &[&str]) -> bool {
     prefixes.iter().any(|prefix| name.starts_with(prefix))
@@ -172,6 +185,9 @@ impl<'t> Translator<'_, 't> {
             && !is_total
             && node.get_kind() != "AGGREF";
         Ok(Value {
+            expr: create_column_term(name, arguments)
+                .filter(|_| is_built_in)
+                .unwrap_or(combined.expr.clone()),
             is_nullable: !(is_built_in
                 && matches!(name, "count" | "row_number" | "rank" | "dense_rank")),
             fallible_function: combined

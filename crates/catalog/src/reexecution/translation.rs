@@ -16,7 +16,7 @@ use super::values::Value;
 use crate::access::DerivedRelation;
 use crate::binder::{Block, Relation, check_table_is_streamed};
 use crate::diagnostic::{Problem, Result};
-use crate::expr_tree::reads_rows;
+use crate::expr_tree::{reads_rows, rewrite_leaves};
 use crate::schema::{Schema, TableKind, TableSchema};
 
 /// Each use of a view, a WITH query, a function or a policy is translated again.
@@ -276,12 +276,14 @@ impl<'a, 't> Translator<'a, 't> {
     /// original. `copies` has the copy of each relation so far.
     pub fn detach_value(&mut self, value: &mut Value, copies: &mut BTreeMap<usize, usize>) {
         value.fields.iter_mut().for_each(|field| self.detach_value(field, copies));
-        if let Expr::Column(ColumnRef { source, .. }) = &mut value.expr {
-            let original = *source;
-            *source = *copies
-                .entry(original)
-                .or_insert_with(|| self.add_derived_relation(original, Some(vec![original])));
-        }
+        rewrite_leaves(&mut value.expr, &mut |leaf| {
+            if let Expr::Column(ColumnRef { source, .. }) = leaf {
+                let original = *source;
+                *source = *copies
+                    .entry(original)
+                    .or_insert_with(|| self.add_derived_relation(original, Some(vec![original])));
+            }
+        });
     }
 
     /// Adds a relation with the table of `model`, whose rows are those of `sources` if that is known.

@@ -30,7 +30,7 @@ const FIRST_SESSION_VALUE: u32 = 9;
 
 #[derive(Clone, Debug)]
 pub(super) struct Value {
-    /// A column, a parameter, a cast of a claim, a constant, or `Unknown`.
+    /// A column, its letter case or JSON member, a parameter, a cast of a claim, a constant, or `Unknown`.
     pub expr: Expr,
     /// The columns of a whole row.
     pub fields: Vec<Value>,

@@ -20,6 +20,9 @@ const SCHEMA: &str = "
         country text, template_id int REFERENCES templates, item_id int REFERENCES items);
     CREATE TABLE tasks (id int PRIMARY KEY, job_id int REFERENCES jobs, position int, is_done boolean);
     CREATE TABLE comments (id int PRIMARY KEY, subject_type text, subject_id int);
+    CREATE TABLE alerts (id int PRIMARY KEY, subject_type text, subject_id int, status text, user_id int);
+    CREATE INDEX ON alerts (subject_type, subject_id);
+    CREATE INDEX ON alerts (status, user_id);
     CREATE TABLE countries (code text PRIMARY KEY, name text);
     CREATE TABLE profiles (id int PRIMARY KEY, name text);
     CREATE TABLE stars (owner_id int, job_id int REFERENCES jobs, PRIMARY KEY (owner_id, job_id));
@@ -39,7 +42,7 @@ const ACCESS: &str = "
     link: jobs.id -> tasks.job_id, comments.subject_id
     link: templates.id -> items.template_id
     link: profiles.id -> jobs.owner_id
-    polymorphic: comments.subject_id by subject_type
+    polymorphic: comments.subject_id by subject_type, alerts.user_id by nothing
     public: templates where owner_id is null";
 const ROLE: &str = "-- policies of: signed_in\n";
 const OWN_JOB: &str = "jobs.id = :job_id AND jobs.owner_id = :auth_owner";
@@ -110,6 +113,30 @@ async fn role_grants_nothing_beside_any_form_of_a_claim() {
     }
     let sql = "-- inputs: all\nSELECT id, (SELECT count(*) FROM jobs WHERE {}) AS job_count FROM users WHERE :auth_role = 'admin'";
     check_variants(sql, &["team = :auth_team"], &[":auth_role = 'admin'"]).await;
+}
+
+#[tokio::test]
+async fn claim_restricts_a_reexecuted_query_as_it_does_a_maintained_one() {
+    for source in ["jobs", "job_list"] {
+        let sql = format!("SELECT id FROM {source} WHERE {{}}");
+        let accepted =
+            ["data ->> 'team' = :auth_team AND :auth_role = 'admin'", "lower(team) = :auth_team"];
+        check_variants(
+            &sql,
+            &["data ->> :key = :auth_team", "left(team, 1) = :auth_team"],
+            &accepted,
+        )
+        .await;
+    }
+    let sql = "SELECT id FROM (SELECT id, lower(team) AS team FROM job_list ORDER BY id {}) AS own WHERE team = :auth_team";
+    check_variants(sql, &["LIMIT 1"], &[""]).await;
+}
+
+#[tokio::test]
+async fn column_that_is_indexed_like_a_polymorphic_reference_needs_its_type_or_a_declaration() {
+    let accepted = ["subject_id = :auth_owner AND subject_type = 'User'", "user_id = :auth_owner"];
+    check_variants("SELECT id FROM alerts WHERE {}", &["subject_id = :auth_owner"], &accepted)
+        .await;
 }
 
 #[tokio::test]
