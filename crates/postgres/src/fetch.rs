@@ -75,7 +75,7 @@ impl Fetcher {
         let (pool, own_duration) = (&self.pool, &duration);
         let operation = async move |session: &mut DatabaseSession, _: &Lease| {
             let process_id = session.process_id;
-            let run = crate::reexecution::run_reexecution(session, &request, &adaptations);
+            let run = crate::reexecution::run_reexecution(session, &request, &adaptations, pool);
             let (result, duration) = pool.measure_execution(process_id, run).await;
             own_duration.get_or_init(|| duration);
             result

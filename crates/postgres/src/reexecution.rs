@@ -15,9 +15,15 @@ use crate::adaptation::Adaptations;
 use crate::error::Error;
 use crate::fetch::{Binary, PoolResult, estimate_row_size, finish_statement, parse_snapshot};
 use crate::pool::DatabaseSession;
+use crate::scheduler::Pool;
 use crate::schema::{RECORD_SQL, TableFacts};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_TIMEOUT: Duration = Duration::from_millis(10);
+/// A paused node must not keep the transaction's locks. Under that name, any node also ends it if DDL waits for it.
+const BEGIN_SQL: &str =
+    "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL application_name = muster_scan;
+    SET LOCAL idle_in_transaction_session_timeout = '10s'";
 const HEADER_SQL: &str = "
     SELECT pg_current_snapshot()::text,
            ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version)),
@@ -34,15 +40,30 @@ pub(crate) async fn run_reexecution(
     session: &mut DatabaseSession,
     request: &FetchRequest,
     adaptations: &Adaptations,
+    pool: &Pool,
 ) -> PoolResult {
     session.set_row_size_max(request.limits.byte_count_max);
     session.reset_search_path().await?;
-    let mut result = run_transaction(session, request, adaptations).await;
-    if let Err(Error::UnrecordedTable(_)) = result {
+    // A function's handler could catch a lock timeout and return another result, so the node ends such a wait.
+    let has_hidden_reads =
+        adaptations.get_executable(&request.plan).is_ok_and(|item| item.has_hidden_reads);
+    let cancellation = pool.cancel_next_lock_wait(session.process_id, LOCK_TIMEOUT);
+    let run = async {
+        let result = run_transaction(session, request, adaptations).await;
+        let Err(Error::UnrecordedTable(_)) = result else { return result };
         session.get_client().batch_execute(RECORD_SQL).await?;
-        result = run_transaction(session, request, adaptations).await;
+        run_transaction(session, request, adaptations).await
+    };
+    let result = tokio::select! {
+        result = run => result,
+        () = cancellation, if has_hidden_reads => Err(Error::Preempted),
+    };
+    match result {
+        Err(error) if error.get_code() == Some(&SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT) => {
+            Err(error)
+        }
+        result => finish_statement(session, result),
     }
-    finish_statement(session, result)
 }
 
 /// The statement runs only if its definitions are the checked ones. PostgreSQL reads the latest definitions and not
@@ -59,10 +80,8 @@ async fn run_transaction(
     let read_version = async || {
         Ok::<_, Error>(executable.dependencies.read_version(client, &version_statement).await?)
     };
-    let begin_sql = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL statement_timeout = {}",
-        STATEMENT_TIMEOUT.as_millis()
-    );
+    let begin_sql =
+        format!("{BEGIN_SQL}; SET LOCAL statement_timeout = {}", STATEMENT_TIMEOUT.as_millis());
     let mut checked_version = None;
     let run = async {
         let (_, snapshot, version, _) = tokio::try_join!(
@@ -196,6 +215,7 @@ fn list_settings(
     }
     read_claims.extend(payload);
     settings.push(("plan_cache_mode".into(), "auto".into()));
+    settings.extend(executable.has_hidden_reads.then(|| ("lock_timeout".into(), "0".into())));
     settings.push(("request.jwt.claims".into(), format_json(&read_claims.into())));
     if let Some(role) = plan.reexecution.as_ref().and_then(|reexecution| reexecution.role.clone()) {
         settings.extend([("row_security".into(), "on".into()), ("role".into(), role)]);

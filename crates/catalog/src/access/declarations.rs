@@ -110,7 +110,7 @@ impl AccessDeclarations {
         self.allows_all_spare_rows || self.spare_row_tables.contains(table)
     }
 
-    pub(super) fn is_public(&self, table: &TableSchema) -> bool {
+    pub(crate) fn is_public(&self, table: &TableSchema) -> bool {
         self.public_tables.contains(&table.name)
     }
 

@@ -111,20 +111,22 @@ impl<'t> Translator<'_, 't> {
         &mut self,
         node: &'t Tree,
         arguments: &[Value],
-        combined: Value,
+        mut combined: Value,
         scope: &Rc<Scope<'t>>,
         outer: &mut Block,
     ) -> Result<Value> {
         let Some((id, function)) = self.find_function(node) else {
             let has_call = FUNCTION_FIELDS.iter().any(|field| node.has_field(field));
+            self.add_failures(node, None, arguments, &mut combined);
             return if has_call { Err(self.refuse_form()) } else { Ok(combined) };
         };
         if let Some(statements) = &function.statements {
             let (context, mut columns) =
                 (self.enter_function(node, function, arguments, scope, outer)?, Vec::new());
             for statement in statements {
-                let mut block = create_block();
+                let (mut block, start) = (create_block(), self.get_start());
                 columns = self.add_query(statement, None, &context, &mut block)?;
+                self.isolate_subquery(start, &block.conjuncts, &mut columns);
                 self.nest_block(block, outer);
             }
             return Ok(match columns.as_slice() {
@@ -179,6 +181,8 @@ impl<'t> Translator<'_, 't> {
             node.get_text("opresulttype") == BOOLEAN_OID || node.get_kind() == "SCALARARRAYOPEXPR";
         let is_total = (is_built_in || function.is_of_extension)
             && (is_predicate || has_prefix(name, TOTAL_PREFIXES));
+        let is_known = is_built_in || function.is_of_extension;
+        self.add_failures(node, Some((name, is_known)), arguments, &mut combined);
         // A function that only receives a mixed value can fail on it too.
         let is_fallible = combined.has_column
             && combined.has_argument

@@ -5,6 +5,7 @@
 
 mod calls;
 mod dependencies;
+mod guards;
 mod renewal;
 mod resolution;
 mod set_operations;
@@ -151,7 +152,11 @@ fn compile_statement<'a>(
             is_nullable: value.is_nullable,
         });
     }
-    let origins = list_origins(&translator, &values, &result_columns);
+    let mut origins = list_origins(&translator, &values, &result_columns);
+    origins.retain(|_| !translator.effects.has_grouping_sets);
+    let failure_check = translator.check_failures(annotations, &root);
+    let sql = guards::defer_conditions(&resolved.sql, query, &translator.guards.is_deferred)
+        .ok_or_else(|| translator.refuse_form())?;
     let mut dependencies = resolved.dependencies.clone();
     dependencies.retain_columns(translator.used_columns.iter().flat_map(|(&relation, columns)| {
         let table = translator.relations[relation].table;
@@ -188,6 +193,7 @@ fn compile_statement<'a>(
     access.claims = claims.map(|(index, item)| (index, item.name.to_string())).collect();
     access.policy_claims = &effects.policy_claims;
     check_resolved_access(&access, &statement, &derived_relations, references)?;
+    failure_check?;
 
     let views = resolved.relations.values().filter(|relation| relation.view.is_some());
     let reexecution = Reexecution {
@@ -200,7 +206,7 @@ fn compile_statement<'a>(
         cause: String::new(),
     };
     let executable = ExecutableQuery {
-        sql: create_executable_sql(resolved, &indexes),
+        sql: create_executable_sql(resolved, &sql, &indexes),
         parameter_count: statement_parameters.len(),
         settings: resolved.settings.clone(),
         dependencies,
@@ -254,19 +260,19 @@ fn get_device_type(value_type: &Type) -> Type {
     }
 }
 
-/// It returns the result columns `indexes`. A projection keeps the order of its subquery.
-fn create_executable_sql(resolved: &ResolvedStatement, indexes: &[usize]) -> String {
+/// It returns the result columns `indexes` of `sql`. A projection keeps the order of its subquery.
+fn create_executable_sql(resolved: &ResolvedStatement, sql: &str, indexes: &[usize]) -> String {
     let (mut body, mut start) = (String::new(), 0);
-    for (token, range) in tokenize(&resolved.sql).0 {
+    for (token, range) in tokenize(sql).0 {
         if let Token::Placeholder(text) = &token.token
             && let Some(Ok(number)) = text.strip_prefix('$').map(str::parse::<usize>)
         {
             let type_name = resolved.parameter_types[number - 1].0.to_sql();
-            body += &format!("{}(CAST({text} AS {type_name}))", &resolved.sql[start..range.start]);
+            body += &format!("{}(CAST({text} AS {type_name}))", &sql[start..range.start]);
             start = range.end;
         }
     }
-    body += &resolved.sql[start..];
+    body += &sql[start..];
     let limit_column = find_limit(&body).map_or_else(String::new, |start| {
         // A larger result fails anyway.
         let limit = format!("least(CAST({} AS bigint), 1000000)", &body[start..]);

@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use muster_plan::{ColumnRef, Expr, Type};
 
+use super::guards::Guards;
 use super::resolution::{ResolvedRelation, ResolvedStatement};
 use super::tree::Tree;
 use super::values::Value;
@@ -54,6 +55,7 @@ pub(super) struct Translator<'a, 't> {
     /// By relation that is a table: the columns that the statement reads.
     pub used_columns: BTreeMap<usize, BTreeSet<usize>>,
     pub effects: Effects<'a>,
+    pub guards: Guards,
     /// Each recursive WITH query that is being translated, with the columns of its earlier rows.
     recursions: Vec<(&'t Tree, Vec<Value>)>,
     pub(super) set_operations: Vec<super::set_operations::SetOperation>,
@@ -65,6 +67,8 @@ pub(super) struct Translator<'a, 't> {
 #[derive(Default)]
 pub(super) struct Effects<'a> {
     pub reads_clock: bool,
+    /// A row of a grouping set has NULLs in place of some columns of its table's row.
+    pub has_grouping_sets: bool,
     /// The tables that `access.conf` declares for its functions.
     pub declared_tables: Vec<&'a TableSchema>,
     /// It calls a function whose tables PostgreSQL only reports after the call.
@@ -147,6 +151,7 @@ impl<'a, 't> Translator<'a, 't> {
             exempt_relations: BTreeSet::new(),
             used_columns: BTreeMap::new(),
             effects: Effects::default(),
+            guards: Guards::default(),
             recursions: Vec::new(),
             set_operations: Vec::new(),
             step_count: 0,
@@ -216,7 +221,8 @@ impl<'a, 't> Translator<'a, 't> {
             || (!query.has_field("groupClause")
                 && (query.is_true("hasAggs") || query.has_field("havingQual")));
         let has_limit = query.has_field("limitCount") || query.has_field("limitOffset");
-        let mut own_block = create_block();
+        let (mut own_block, start) = (create_block(), self.get_start());
+        self.effects.has_grouping_sets |= query.has_field("groupingSets");
         if query.has_field("setOperations") {
             let columns = self.add_set_operation(scope, has_limit, &mut own_block)?;
             // The target list names the columns of the first branch.
@@ -229,6 +235,7 @@ impl<'a, 't> Translator<'a, 't> {
         } else {
             self.add_from_item(query.get_field("jointree"), scope, &mut own_block)?;
         }
+        let own_conjuncts = own_block.conjuncts.clone();
         if has_total {
             self.nest_block(own_block, block);
         } else {
@@ -269,7 +276,20 @@ impl<'a, 't> Translator<'a, 't> {
             }
             columns.push(value);
         }
+        let mixes_rows = ["groupClause", "distinctClause", "windowClause"]
+            .iter()
+            .any(|field| query.has_field(field));
+        if has_total || has_limit || (mixes_rows && self.has_claim(&own_conjuncts)) {
+            self.isolate_subquery(start, &own_conjuncts, &mut columns);
+        } else if mixes_rows && !self.is_outermost(scope) {
+            // PostgreSQL computes these columns before a join around the subquery.
+            columns.iter().for_each(|column| self.expose_value(column, scope));
+        }
         Ok(columns)
+    }
+
+    fn is_outermost(&self, scope: &Scope) -> bool {
+        self.statement.trees.iter().any(|tree| std::ptr::eq(tree, scope.query))
     }
 
     /// Moves a column of `value` to a copy of its relation, so that a condition on it does not restrict the
@@ -329,6 +349,9 @@ impl<'a, 't> Translator<'a, 't> {
             .try_for_each(|(item, side)| self.add_from_item(item, scope, side))?;
         let condition = item.get_field("quals");
         match sides.as_mut_slice() {
+            [] if item.get_kind() == "FROMEXPR" && self.is_outermost(scope) => {
+                self.add_outermost_condition(condition, scope, block, self.relations.len())?
+            }
             [] => self.add_condition(condition, scope, block)?,
             [side] => self.add_condition(condition, scope, side)?,
             // A full join keeps the rows that fail its condition.

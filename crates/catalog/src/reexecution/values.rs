@@ -1,10 +1,11 @@
 //! Translates the expressions of PostgreSQL's tree to what the access check knows about them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use muster_plan::{Collation, ColumnRef, CompareOperator, Comparison, Expr, Function, Type};
 
+use super::guards::Failure;
 use super::resolution::FIRST_USER_OID;
 use super::translation::{Scope, Translator, create_block};
 use super::tree::Tree;
@@ -18,6 +19,7 @@ const SUBLINK_PARAMETER: &str = "2";
 const EXISTS_SUBLINK: &str = "0";
 const ANY_SUBLINK: &str = "2";
 const SCALAR_SUBLINK: &str = "4";
+const ARRAY_SUBLINK: &str = "6";
 const EXPLICIT_CAST: &str = "1";
 const IMPLICIT_CAST: &str = "2";
 const IS_NULL: &str = "0";
@@ -43,6 +45,9 @@ pub(super) struct Value {
     pub has_claim: bool,
     /// The function whose error would tell a device how its argument relates to a row.
     pub fallible_function: Option<muster_plan::Name>,
+    /// The relations from whose columns it is computed.
+    pub sources: BTreeSet<usize>,
+    pub failures: BTreeSet<Failure>,
 }
 
 impl Value {
@@ -56,11 +61,19 @@ impl Value {
             has_argument: false,
             has_claim: false,
             fallible_function: None,
+            sources: BTreeSet::new(),
+            failures: BTreeSet::new(),
         }
     }
 
     pub fn from_column(column: ColumnRef, is_nullable: bool) -> Self {
-        Self { expr: Expr::Column(column), is_nullable, has_column: true, ..Self::create_unknown() }
+        Self {
+            expr: Expr::Column(column),
+            is_nullable,
+            has_column: true,
+            sources: [column.source].into(),
+            ..Self::create_unknown()
+        }
     }
 
     pub fn from_parameter(index: usize, is_claim: bool) -> Self {
@@ -81,6 +94,8 @@ impl Value {
             fallible_function: operands
                 .iter()
                 .find_map(|operand| operand.fallible_function.clone()),
+            sources: operands.iter().flat_map(|operand| operand.sources.clone()).collect(),
+            failures: operands.iter().flat_map(|operand| operand.failures.clone()).collect(),
             ..Self::create_unknown()
         }
     }
@@ -104,7 +119,7 @@ impl Value {
     }
 }
 
-fn create_unknown_expr() -> Expr {
+pub(super) fn create_unknown_expr() -> Expr {
     Expr::Literal(muster_plan::Value::Unknown, Type::Bool)
 }
 
@@ -259,7 +274,7 @@ impl<'t> Translator<'_, 't> {
                 value
             }
             ("RELABELTYPE" | "COLLATEEXPR" | "COERCETODOMAIN" | "NAMEDARGEXPR", [operand]) => {
-                operand.clone()
+                Value { failures: value.failures, ..operand.clone() }
             }
             (_, [operand]) if is_widening => operand.clone(),
             // The access check does not read the types of a claim's cast.
@@ -295,9 +310,12 @@ impl<'t> Translator<'_, 't> {
         scope: &Rc<Scope<'t>>,
         outer: &mut Block,
     ) -> Result<Value> {
-        let mut block = create_block();
-        let columns =
+        let (mut block, start) = (create_block(), self.get_start());
+        let mut columns =
             self.add_query(node.get_field("subselect"), Some(scope), &scope.context, &mut block)?;
+        if matches!(node.get_text("subLinkType"), SCALAR_SUBLINK | ARRAY_SUBLINK) {
+            self.isolate_subquery(start, &block.conjuncts, &mut columns);
+        }
         let has_rows = !block.relations.is_empty() || !block.conjuncts.is_empty();
         self.nest_block(block, outer);
         let test = self.translate_operand(node.get_field("testexpr"), scope, outer, &columns)?;
@@ -326,6 +344,11 @@ impl<'t> Translator<'_, 't> {
         block: &mut Block,
     ) -> Result<()> {
         let condition = self.translate_condition(node, scope, block, &[])?;
+        self.add_conjuncts(condition, block);
+        Ok(())
+    }
+
+    pub fn add_conjuncts(&mut self, condition: Expr, block: &mut Block) {
         let first_index = block.conjuncts.len();
         push_conjuncts(condition, &mut block.conjuncts);
         // An equality on a column of an outer join's optional side requires that side, and so its conditions.
@@ -337,7 +360,6 @@ impl<'t> Translator<'_, 't> {
         for relation in required {
             block.conjuncts.extend(self.relations[relation].left_join.take().into_iter().flatten());
         }
-        Ok(())
     }
 
     /// Returns a condition that is true whenever `node` is.
@@ -410,7 +432,7 @@ impl<'t> Translator<'_, 't> {
                 )?;
                 let value =
                     self.translate_call(node, &operands, Value::combine(&operands), scope, block)?;
-                self.check_guard(&value)?;
+                self.check_guard(&value, scope)?;
                 self.effects.has_opaque_claim |=
                     value.has_claim && value.has_column && !operands.iter().all(Value::is_term);
                 let create_match = |right: &Value| {
@@ -447,7 +469,7 @@ impl<'t> Translator<'_, 't> {
                     && node.get_field("arg").get_kind() == "VAR" =>
             {
                 let operand = self.translate_value(node.get_field("arg"), scope, block)?;
-                self.check_guard(&operand)?;
+                self.check_guard(&operand, scope)?;
                 let is_of_row = |column: &ColumnRef| {
                     !operand.is_null_extended && self.used_columns.contains_key(&column.source)
                 };
@@ -463,7 +485,7 @@ impl<'t> Translator<'_, 't> {
                     return Ok(condition);
                 }
                 let value = self.translate_operand(node, scope, block, subquery_columns)?;
-                self.check_guard(&value)?;
+                self.check_guard(&value, scope)?;
                 self.effects.has_opaque_claim |=
                     value.has_claim && value.has_column && operator != "<>";
                 // A boolean claim is a role.
@@ -477,7 +499,8 @@ impl<'t> Translator<'_, 't> {
     }
 
     /// PostgreSQL may evaluate a condition before the one that restricts its table.
-    fn check_guard(&self, condition: &Value) -> Result<()> {
+    fn check_guard(&mut self, condition: &Value, scope: &Scope) -> Result<()> {
+        self.expose_value(condition, scope);
         let Some(name) = &condition.fallible_function else { return Ok(()) };
         let message = format!(
             "a condition passes a column and an argument to {name}, which could fail on a row that the token may not \

@@ -89,13 +89,14 @@ impl Monitor {
         Some(!self.query(&sql, (&process_id, Type::INT4)).await?.is_empty())
     }
 
-    pub(super) async fn cancel_lock_wait(&self, process_id: i32, timeout: Duration) {
+    /// Returns whether the backend is known to have waited that long.
+    pub(super) async fn cancel_lock_wait(&self, process_id: i32, timeout: Duration) -> bool {
         let sql = format!(
             "SELECT pg_cancel_backend(pid) FROM pg_locks
              WHERE pid = $1 AND waitstart < clock_timestamp() - interval '{} ms' LIMIT 1",
             timeout.as_millis()
         );
-        self.query(&sql, (&process_id, Type::INT4)).await;
+        self.query(&sql, (&process_id, Type::INT4)).await.is_some_and(|rows| !rows.is_empty())
     }
 
     /// Returns when nothing arrives on a connection although its backend waits for the node. Call it

@@ -266,8 +266,15 @@ impl Pool {
     /// Cancels the backend's statement whenever it has waited `timeout` for a lock.
     pub async fn cancel_lock_waits(&self, process_id: i32, timeout: Duration) -> Infallible {
         loop {
+            self.cancel_next_lock_wait(process_id, timeout).await;
+        }
+    }
+
+    /// Returns when it has done that once.
+    pub async fn cancel_next_lock_wait(&self, process_id: i32, timeout: Duration) {
+        sleep(SAMPLE_INTERVAL).await;
+        while !self.scheduler.monitor.cancel_lock_wait(process_id, timeout).await {
             sleep(SAMPLE_INTERVAL).await;
-            self.scheduler.monitor.cancel_lock_wait(process_id, timeout).await;
         }
     }
 }

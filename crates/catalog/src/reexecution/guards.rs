@@ -1,0 +1,363 @@
+//! Keeps an expression that can fail away from the rows that the token may not read.
+//!
+//! PostgreSQL evaluates a condition as soon as it has its columns, also before the join that restricts them. Such a
+//! condition of the outermost WHERE is *deferred* until all others hold. Any other needs a table that is restricted by itself.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+
+use muster_plan::{Expr, Name};
+use sqlparser::tokenizer::Token;
+
+use super::translation::{Scope, Translator};
+use super::tree::Tree;
+use super::values::{Value, create_unknown_expr};
+use crate::annotations::Annotations;
+use crate::binder::Block;
+use crate::diagnostic::Result;
+use crate::expr_tree::{collect_columns, contains_subquery};
+use crate::source::tokenize;
+
+/// The built-in and extensions' functions, apart from predicates, that have a result for any stored value. A name
+/// that ends with `_` is a prefix.
+const TOTAL_FUNCTIONS: &str = "array_length array_position array_to_string bool bpchar btrim cardinality char_length concat \
+    concat_ws count date date_part date_trunc dense_rank extract initcap isfinite json_array_element json_array_element_ \
+    json_extract_ json_object_field json_object_field_ jsonb_array_element jsonb_array_element_ jsonb_exists jsonb_exists_ \
+    jsonb_extract_ jsonb_object_field jsonb_object_field_ jsonb_typeof left length lower ltrim md5 num_nonnulls num_nulls \
+    position rank replace right row_number rtrim setweight similarity starts_with strpos text textanycat textcat anytextcat \
+    to_char to_json to_jsonb to_tsvector ts_rank tsvector_concat unaccent upper varchar word_similarity";
+/// Those that fail only if their result is beyond the range of its type.
+const OVERFLOW_FUNCTIONS: &str = "abs age ceil float4 float8 floor int2 int4 int8 numeric round timestamp timestamptz timezone trunc";
+const OVERFLOW_OPERATORS: [&str; 3] = ["+", "-", "*"];
+const DIVISION_OPERATORS: [&str; 2] = ["/", "%"];
+const TEXT_OIDS: [&str; 2] = ["25", "1043"];
+const JSONB_OID: &str = "3802";
+/// The keywords that can follow the WHERE clause of a printed query.
+const CLAUSE_KEYWORDS: [&str; 7] =
+    ["GROUP", "HAVING", "WINDOW", "ORDER", "OFFSET", "LIMIT", "FETCH"];
+
+/// An operation that can fail on a row of `relation`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Failure {
+    relation: usize,
+    operation: Name,
+    is_overflow: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Guards {
+    /// Those that PostgreSQL can evaluate on any row of their relations.
+    failures: Vec<Failure>,
+    /// The relations that PostgreSQL looks up for one row of an outer query.
+    correlated_relations: BTreeSet<usize>,
+    /// By conjunct of the outermost WHERE.
+    pub is_deferred: Vec<bool>,
+}
+
+/// The number of relations and of failures before a subquery or a condition.
+#[derive(Clone, Copy)]
+pub(super) struct Start(usize, usize);
+
+fn has_name(names: &str, name: &str) -> bool {
+    names.split(' ').any(|known| known == name || (known.ends_with('_') && name.starts_with(known)))
+}
+
+fn is_conjunction(node: &Tree) -> bool {
+    node.get_kind() == "BOOLEXPR" && node.get_text("boolop") == "and"
+}
+
+impl<'t> Translator<'_, 't> {
+    /// Adds to `value` that `node`, with `arguments`, can fail. `function` is the name of its function, and whether
+    /// that is built in or an extension's.
+    pub fn add_failures(
+        &self,
+        node: &Tree,
+        function: Option<(&str, bool)>,
+        arguments: &[Value],
+        value: &mut Value,
+    ) {
+        let operator = node.get_number("opno").and_then(|id| self.statement.operators.get(&id));
+        let operator = operator.map_or("", String::as_str);
+        let reads_second = arguments.get(1).is_some_and(|second| !second.sources.is_empty());
+        let is_predicate = node.get_text("opresulttype") == "16"
+            || matches!(node.get_kind(), "SCALARARRAYOPEXPR" | "NULLIFEXPR");
+        let (name, is_overflow) = match (node.get_kind(), function) {
+            ("COERCEVIAIO", _) if TEXT_OIDS.contains(&node.get_text("resulttype")) => return,
+            ("COERCEVIAIO" | "COERCETODOMAIN" | "JSONEXPR" | "XMLEXPR", _) => ("a cast", false),
+            ("AGGREF" | "WINDOWFUNC", Some((_, true))) | (_, None) => return,
+            (_, Some((name, false))) => (name, false),
+            // A stored pattern can be malformed.
+            (_, Some(_)) if is_predicate && operator.contains('~') && reads_second => {
+                (operator, false)
+            }
+            (_, Some(_)) if is_predicate => return,
+            (_, Some(_)) if DIVISION_OPERATORS.contains(&operator) => {
+                (operator, !reads_second || node.get_list("args").get(1).is_some_and(is_nonzero))
+            }
+            (_, Some(_)) if OVERFLOW_OPERATORS.contains(&operator) => (operator, true),
+            (_, Some((name, true))) => {
+                let is_overflow = has_name(OVERFLOW_FUNCTIONS, name);
+                let is_jsonb_cast = (is_overflow || name == "bool")
+                    && node.get_list("args").iter().any(|argument| get_type(argument) == JSONB_OID);
+                if has_name(TOTAL_FUNCTIONS, name) && !is_jsonb_cast {
+                    return;
+                }
+                (name, is_overflow && !is_jsonb_cast)
+            }
+        };
+        let create_failure = |&relation| Failure { relation, operation: name.into(), is_overflow };
+        value.failures.extend(value.sources.iter().map(create_failure));
+    }
+
+    pub fn get_start(&self) -> Start {
+        Start(self.relations.len(), self.guards.failures.len())
+    }
+
+    /// Records that PostgreSQL can compute `value` before it has restricted its rows.
+    pub fn expose_value(&mut self, value: &Value, scope: &Scope) {
+        // PostgreSQL applies a table's policies before any function that can fail.
+        let is_exposed = |failure: &&Failure| !self.exempt_relations.contains(&failure.relation);
+        if !scope.context.is_in_policy {
+            self.guards.failures.extend(value.failures.iter().filter(is_exposed).cloned());
+        }
+    }
+
+    /// Whether one of `conjuncts`, or a subquery in it, reads a claim.
+    pub fn has_claim(&self, conjuncts: &[Expr]) -> bool {
+        conjuncts.iter().any(|conjunct| {
+            conjunct.contains(|expr| match *expr {
+                Expr::Parameter(index) => self.parameters[index].is_claim,
+                Expr::Exists(block) => self.has_claim(&self.blocks[block].conjuncts),
+                _ => false,
+            })
+        })
+    }
+
+    /// For a subquery with `conjuncts` that PostgreSQL runs by itself, and that no outer condition restricts. Its
+    /// `columns` then fail only on the outer rows for which it runs.
+    pub fn isolate_subquery(&mut self, start: Start, conjuncts: &[Expr], columns: &mut [Value]) {
+        let mut outer_relations = BTreeSet::new();
+        for sides in conjuncts.iter().flat_map(Expr::iter_equal_sides) {
+            if let (Expr::Column(inner), Expr::Column(outer)) = sides
+                && outer.source < start.0
+                && inner.source >= start.0
+            {
+                self.guards.correlated_relations.insert(inner.source);
+                outer_relations.insert(outer.source);
+            }
+        }
+        let is_outer = |relation: &usize| *relation < start.0;
+        for column in columns {
+            column.sources.retain(is_outer);
+            column.sources.extend(&outer_relations);
+            let failures = std::mem::take(&mut column.failures);
+            for failure in failures.iter().chain(&self.guards.failures[start.1..]) {
+                let relations = Some(&failure.relation).filter(|relation| is_outer(relation));
+                let relations = relations.into_iter().chain(&outer_relations);
+                column
+                    .failures
+                    .extend(relations.map(|&relation| Failure { relation, ..failure.clone() }));
+            }
+        }
+    }
+
+    /// Adds the outermost WHERE. A deferred conjunct restricts nothing, since the others must protect it.
+    pub fn add_outermost_condition(
+        &mut self,
+        node: &'t Tree,
+        scope: &Rc<Scope<'t>>,
+        block: &mut Block,
+        relation_count: usize,
+    ) -> Result<()> {
+        if is_conjunction(node) {
+            let mut operands = node.get_list("args").iter();
+            return operands.try_for_each(|item| {
+                self.add_outermost_condition(item, scope, block, relation_count)
+            });
+        }
+        let start = self.get_start();
+        let mut condition = self.translate_condition(node, scope, block, &[])?;
+        let is_outermost = |failure: &mut Failure| failure.relation < relation_count;
+        let is_deferred = self.guards.failures.extract_if(start.1.., is_outermost).count() > 0;
+        if is_deferred {
+            condition = Expr::Or(vec![condition, create_unknown_expr()]);
+        }
+        self.guards.is_deferred.push(is_deferred);
+        self.add_conjuncts(condition, block);
+        Ok(())
+    }
+
+    /// Refuses an operation that is not deferred, and that can fail on a row that only a join excludes.
+    pub fn check_failures(&self, annotations: &Annotations, root: &Block) -> Result<()> {
+        for failure in self.guards.failures.iter().filter(|failure| !failure.is_overflow) {
+            let relation = &self.relations[failure.relation];
+            if !(annotations.is_public
+                || annotations.unrestricted.has_table(relation)
+                || self.schema.access.is_public(relation.table)
+                || self.guards.correlated_relations.contains(&failure.relation)
+                || self.has_own_restriction(failure.relation, root))
+            {
+                let message = format!(
+                    "{} could fail on a row of {} that the token may not read, before a join has excluded it",
+                    failure.operation, relation.table.name
+                );
+                let fix = "use its result only in the outermost WHERE or select list, divide by nullif(divisor, 0), \
+                           or compare a column of that table with a claim";
+                return Err(self.refuse(message, fix));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether PostgreSQL's scan of `relation` has a condition on a claim, or a role decides about all its rows.
+    fn has_own_restriction(&self, relation: usize, root: &Block) -> bool {
+        let blocks =
+            self.blocks.iter().chain([root]).filter(|block| block.relations.contains(&relation));
+        let joined = self.relations[relation].left_join.iter().flatten();
+        let conjuncts = Vec::from_iter(blocks.flat_map(|block| &block.conjuncts).chain(joined));
+        // PostgreSQL derives the equalities that follow from others.
+        let mut equal_columns = Vec::new();
+        while let Some(column) =
+            conjuncts.iter().flat_map(|item| item.iter_equal_sides()).find_map(|sides| {
+                let (Expr::Column(column), other) = sides else { return None };
+                let is_equal = match other {
+                    Expr::Column(other) => equal_columns.contains(other),
+                    other => self.has_claim(std::slice::from_ref(other)),
+                };
+                (is_equal && !equal_columns.contains(column)).then_some(*column)
+            })
+        {
+            equal_columns.push(column);
+        }
+        equal_columns.iter().any(|column| column.source == relation)
+            || conjuncts.into_iter().any(|conjunct| {
+                self.has_claim(std::slice::from_ref(conjunct))
+                    && !contains_subquery(conjunct)
+                    && !conjunct.contains(|expr| *expr == create_unknown_expr())
+                    && collect_columns(conjunct).iter().all(|column| column.source == relation)
+            })
+    }
+}
+
+/// The OID of the type of the expression `node`. An unknown kind of node counts as `jsonb`, whose casts can fail.
+fn get_type(node: &Tree) -> &str {
+    let fields = [
+        "vartype",
+        "opresulttype",
+        "funcresulttype",
+        "resulttype",
+        "refrestype",
+        "coalescetype",
+        "casetype",
+        "paramtype",
+        "consttype",
+        "aggtype",
+        "wintype",
+        "minmaxtype",
+        "type",
+    ];
+    fields
+        .iter()
+        .map(|field| node.get_text(field))
+        .find(|text| !text.is_empty())
+        .unwrap_or(JSONB_OID)
+}
+
+/// Whether `node` is `nullif(value, 0)`, apart from casts.
+fn is_nonzero(node: &Tree) -> bool {
+    let is_zero = |mut node: &Tree| {
+        while let ("FUNCEXPR", "1" | "2", [operand]) =
+            (node.get_kind(), node.get_text("funcformat"), node.get_list("args"))
+        {
+            node = operand;
+        }
+        node.get_kind() == "CONST"
+            && node.get_list("constvalue").iter().all(|byte| *byte == Tree::Token("0".into()))
+    };
+    match (node.get_kind(), node.get_text("funcformat"), node.get_list("args")) {
+        ("NULLIFEXPR", _, [_, constant]) => is_zero(constant),
+        ("FUNCEXPR", "2", [operand]) => is_nonzero(operand),
+        _ => false,
+    }
+}
+
+/// Rewrites `sql`, the printed form of `query`, so that the conjuncts for which `is_deferred` holds follow all others.
+/// PostgreSQL moves no condition that may accept NULLs below an outer join. `None` if the text lacks the tree's form.
+pub(super) fn defer_conditions(sql: &str, query: &Tree, is_deferred: &[bool]) -> Option<String> {
+    if !is_deferred.contains(&true) {
+        return Some(sql.into());
+    }
+    let tokens = list_outermost_tokens(sql);
+    let find = |is_match: &dyn Fn(&str) -> bool, start: usize| {
+        tokens
+            .iter()
+            .find(|range| range.start >= start && is_match(&sql[Range::clone(range)]))
+            .cloned()
+    };
+    let from = find(&|text| text == "FROM", 0)?;
+    let keyword = find(&|text| text == "WHERE", from.end)?;
+    let end = find(&|text| CLAUSE_KEYWORDS.contains(&text), keyword.end)
+        .map_or(sql.len(), |range| range.start);
+    let mut conjuncts = Vec::new();
+    split_conjuncts(
+        &sql[keyword.end..end],
+        query.get_field("jointree").get_field("quals"),
+        &mut conjuncts,
+    )?;
+    let join_conjuncts = |is_selected: bool| {
+        let selected = conjuncts.iter().zip(is_deferred).filter(|pair| *pair.1 == is_selected);
+        Vec::from_iter(selected.map(|pair| *pair.0).chain(["true"])).join(" AND ")
+    };
+    (conjuncts.len() == is_deferred.len()).then(|| {
+        format!(
+            "{} (SELECT) AS muster_start LEFT JOIN ((SELECT true AS muster_is_match) AS muster_match CROSS JOIN {}) ON {} \
+             WHERE CASE WHEN muster_match.muster_is_match THEN {} END {}",
+            &sql[..from.end],
+            split_text(&sql[from.end..keyword.start], ",").join(" CROSS JOIN "),
+            join_conjuncts(false),
+            join_conjuncts(true),
+            &sql[end..]
+        )
+    })
+}
+
+/// PostgreSQL prints each conjunction in parentheses.
+fn split_conjuncts<'a>(sql: &'a str, node: &Tree, conjuncts: &mut Vec<&'a str>) -> Option<()> {
+    if !is_conjunction(node) {
+        conjuncts.push(sql.trim());
+        return Some(());
+    }
+    let texts = split_text(sql.trim().strip_prefix('(')?.strip_suffix(')')?, "AND");
+    let operands = Some(node.get_list("args")).filter(|operands| operands.len() == texts.len())?;
+    texts
+        .iter()
+        .zip(operands)
+        .try_for_each(|(text, operand)| split_conjuncts(text, operand, conjuncts))
+}
+
+/// Splits `sql` at each token `separator` outside brackets.
+fn split_text<'a>(sql: &'a str, separator: &str) -> Vec<&'a str> {
+    let (mut parts, mut start) = (Vec::new(), 0);
+    for range in
+        list_outermost_tokens(sql).into_iter().filter(|range| sql[range.clone()] == *separator)
+    {
+        parts.push(&sql[start..range.start]);
+        start = range.end;
+    }
+    parts.push(&sql[start..]);
+    parts
+}
+
+/// The ranges of the tokens outside brackets. `ROWS FROM` begins an item, so the first FROM is that of the query.
+fn list_outermost_tokens(sql: &str) -> Vec<Range<usize>> {
+    let (mut depth, mut ranges) = (0, Vec::new());
+    for (token, range) in tokenize(sql).0 {
+        match token.token {
+            Token::LParen | Token::LBracket => depth += 1,
+            Token::RParen | Token::RBracket => depth -= 1,
+            _ => ranges.extend((depth == 0).then_some(range)),
+        }
+    }
+    ranges
+}
