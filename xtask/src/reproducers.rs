@@ -51,6 +51,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .env("MUSTER_NEWEST_POSTGRES_BIN", rust::install_newest_postgres()?)
         .env("MUSTER_RELEASE", &releases[1])
         .env("MUSTER_LAST_RELEASE", &releases[2])
+        .env("MUSTER_RELEASE_0_4", &releases[3])
         .env("MUSTER_CHECKOUT", root)
         .env("MUSTER_GECKODRIVER", geckodriver)
         .env("MUSTER_KOTLIN_PREFIX", kotlin.prefix);

@@ -9,8 +9,8 @@ use crate::directory::TemporaryDirectory;
 use crate::error::Result;
 use crate::tools::install_once;
 
-/// The commits of 0.1.0, 0.2.0 and 0.3.0.
-pub const RELEASE_COMMITS: [&str; 3] = ["4f7e059", "5416902", "677f648b"];
+/// The commits of 0.1.0 to 0.4.0.
+pub const RELEASE_COMMITS: [&str; 4] = ["4f7e059", "5416902", "677f648b", "c9691df8"];
 
 /// Returns the path of the binary in the cache. The first call builds it from the history of the git
 /// repository at `repository_directory`.

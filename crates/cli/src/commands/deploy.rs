@@ -10,6 +10,8 @@ use crate::application::{Application, compile_application, describe_catalog};
 use crate::database::{DatabaseArguments, PARTIAL_CHANGE, ShardArguments, split_results};
 use crate::decisions::DecisionArguments;
 
+const REFUSAL: &str = "nothing is deployed, because of these shards";
+
 /// Compile an application and make it the newest catalog.
 ///
 /// Running nodes load it within seconds. Earlier catalogs keep working until `muster retire`.
@@ -53,8 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .shards
         .run_on_shards(async |shard| prepare_deployment(&arguments, shard).await)
         .await;
-    let (deployments, result) =
-        split_results(results, "nothing is deployed, because of these shards");
+    let (deployments, result) = split_results(results, REFUSAL);
     result?;
     let mut deployments = Vec::from_iter(deployments.into_iter().map(|(_, item)| item));
     let descriptions = Vec::from_iter(
@@ -69,6 +70,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.print_sql || arguments.print_subscriber_sql {
         let sql = create_script(&arguments, &mut deployments[0]).await?;
         return Ok(std::io::stdout().write_all(sql.as_bytes())?);
+    }
+    if deployments.len() > 1 {
+        let trials =
+            deployments.iter_mut().map(|deployment| try_deployment(&arguments, deployment));
+        split_results(join_all(trials).await, REFUSAL).1?;
     }
     let results =
         join_all(deployments.iter_mut().map(|deployment| apply_deployment(&arguments, deployment)))
@@ -104,6 +110,13 @@ async fn create_script(
     muster_postgres::check_subscribers(client, &arguments.prepared_publications).await?;
     Ok(muster_postgres::create_deployment_sql(client, catalog, access, decisions).await?
         + layout_sql)
+}
+
+async fn try_deployment(arguments: &Arguments, deployment: &mut Deployment) -> anyhow::Result<()> {
+    let Deployment { client, application: Application { catalog, access, .. }, decisions } =
+        deployment;
+    muster_postgres::check_subscribers(client, &arguments.prepared_publications).await?;
+    Ok(muster_postgres::try_deployment(client, catalog, access, decisions).await?)
 }
 
 async fn apply_deployment(

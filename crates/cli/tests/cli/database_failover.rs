@@ -4,6 +4,17 @@ use muster_cluster::{ClusterOptions, DatabaseCluster, Failover};
 
 use crate::harness::*;
 
+/// Promotes the standby that has the most of the killed `primary`'s WAL, and returns it.
+pub fn promote_standby(database: &mut DatabaseCluster, primary: usize) -> usize {
+    let read_lsn = |member: &usize| {
+        let text = database.get_psql(*member).run_sql("SELECT pg_last_wal_receive_lsn() - '0/0'");
+        text.unwrap().trim().parse::<u64>().unwrap()
+    };
+    let successor = (0..3).filter(|member| *member != primary).max_by_key(read_lsn).unwrap();
+    database.promote(successor).unwrap();
+    successor
+}
+
 #[test]
 fn device_keeps_its_connection_and_its_write_through_a_failover() {
     let options = ClusterOptions {
@@ -22,12 +33,7 @@ fn device_keeps_its_connection_and_its_write_through_a_failover() {
     device.wait_until("the list is stale", |device, _| {
         device.get_result(OPEN_JOBS)["status"] == "stale"
     });
-    let read_lsn = |member: &usize| {
-        let text = database.get_psql(*member).run_sql("SELECT pg_last_wal_receive_lsn() - '0/0'");
-        text.unwrap().trim().parse::<u64>().unwrap()
-    };
-    let successor = (0..3).filter(|member| *member != primary).max_by_key(read_lsn).unwrap();
-    database.promote(successor).unwrap();
+    let successor = promote_standby(&mut database, primary);
     deployment.psql = database.get_psql(successor).clone();
 
     deployment.reassign_job(3, 2);

@@ -19,7 +19,8 @@ use muster_cluster::{
 use crate::harness::*;
 use crate::tickets::*;
 
-pub const LAST_RELEASE_COMMIT: &str = RELEASE_COMMITS[RELEASE_COMMITS.len() - 1];
+/// The releases whose devices and running nodes work beside this one.
+pub const SUPPORTED_COMMITS: &[&str] = RELEASE_COMMITS.split_at(2).1;
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
 const DEVICE_FILES: [&str; 3] =
     ["technician-1.store", "technician-1.store-confirmed", "catalog.json"];
@@ -55,7 +56,7 @@ fn copy_files(names: &[&str], source: &Path, destination: &Path) {
     }
 }
 
-pub fn get_released_device_options(cluster: &Cluster, program: &str) -> DeviceOptions {
+pub fn get_released_device_options(cluster: &Deployment, program: &str) -> DeviceOptions {
     DeviceOptions {
         wrapper: ["sh", "-c", r#"shift; exec "$0" "$@""#, program].map(Into::into).into(),
         ..cluster.get_device_options(1)
@@ -64,7 +65,7 @@ pub fn get_released_device_options(cluster: &Cluster, program: &str) -> DeviceOp
 
 /// Also returns its URL.
 pub fn start_released_node(
-    cluster: &Cluster,
+    cluster: &Deployment,
     program: &str,
     name: &str,
 ) -> (SupervisedProcess, String, PortReservation) {
@@ -186,7 +187,7 @@ fn database_of_a_released_binary_migrates_in_place() {
 }
 
 /// The harness's proxy speaks only the current protocol.
-pub fn add_node_without_proxy(cluster: &mut Cluster, set_row_count: usize) -> String {
+pub fn add_node_without_proxy(cluster: &mut Deployment, set_row_count: usize) -> String {
     cluster.add_node(|config| {
         config.public_url = Some(format!("ws://{}", config.listen));
         config.limits.set_row_count = set_row_count;
@@ -196,8 +197,10 @@ pub fn add_node_without_proxy(cluster: &mut Cluster, set_row_count: usize) -> St
 
 #[test]
 fn released_device_keeps_syncing_with_a_new_node_until_it_is_upgraded() {
-    let program = &install_released_program(LAST_RELEASE_COMMIT);
-    for set_row_count in [0, 1] {
+    for (commit, set_row_count) in
+        SUPPORTED_COMMITS.iter().flat_map(|commit| [(commit, 0), (commit, 1)])
+    {
+        let program = &install_released_program(commit);
         let mut cluster = start_empty_cluster();
         run_release(&cluster, program);
         let urls = vec![add_node_without_proxy(&mut cluster, set_row_count)];

@@ -9,7 +9,7 @@ pub const TICKETS_SCHEMA_SQL: &str = include_str!("../tickets/schema.sql");
 const QUERIES_SQL: &str = include_str!("../tickets/queries.sql");
 
 /// Writes the newest catalog to `path`, as an application would bundle it.
-pub fn save_catalog(cluster: &Cluster, path: &Path) {
+pub fn save_catalog(cluster: &Deployment, path: &Path) {
     let sql = "SELECT content FROM muster.catalogs ORDER BY deployment DESC LIMIT 1";
     std::fs::write(path, cluster.run_sql(sql)).unwrap();
 }
@@ -29,7 +29,7 @@ pub fn start_ticket_device(
 }
 
 /// The rows of a query's own SQL for technician 1.
-pub fn run_ticket_query(cluster: &Cluster, name: &str) -> Json {
+pub fn run_ticket_query(cluster: &Deployment, name: &str) -> Json {
     let definitions = muster_catalog::split_definitions(QUERIES_SQL);
     let get_select = |name: &str| {
         let definition = definitions.iter().find(|definition| definition.name == name).unwrap();
@@ -44,7 +44,7 @@ pub fn run_ticket_query(cluster: &Cluster, name: &str) -> Json {
 
 /// Waits until no write is pending, and each query but those `excluded` is current and equals its SQL.
 #[track_caller]
-pub fn wait_until_equal(cluster: &Cluster, device: &mut DeviceProcess, excluded: &[&str]) {
+pub fn wait_until_equal(cluster: &Deployment, device: &mut DeviceProcess, excluded: &[&str]) {
     let mut difference = None;
     let result = muster_cluster::wait_until("the device equals the database", TIMEOUT, || {
         let status = device.get_status();

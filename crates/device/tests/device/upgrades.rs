@@ -17,7 +17,7 @@ fn format_rows(result: &QueryResult) -> Vec<String> {
 
 #[test]
 fn a_released_store_opens_whole_and_shows_no_stored_rejection() {
-    ["0.1.0", "0.2.0", "0.3.0"].into_iter().for_each(check_released_store);
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].into_iter().for_each(check_released_store);
 }
 
 fn check_released_store(version: &str) {

@@ -64,20 +64,13 @@ EXCEPTION WHEN insufficient_privilege OR lock_not_available OR wrong_object_type
     RETURN false;
 END $$;
 
--- Drops the triggers and the records of versions 30 days after the last declaration. A deployment calls it.
+-- Deletes the records of versions 30 days after the last declaration. A deployment calls it.
 CREATE OR REPLACE PROCEDURE muster.expire_restore_records() LANGUAGE plpgsql AS $$
-DECLARE
-    watched_id regclass;
 BEGIN
     IF EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days') THEN
         RETURN;
     END IF;
     DELETE FROM muster.recovered_versions WHERE recorded_at < now() - interval '30 days';
-    FOR watched_id IN SELECT tgrelid FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
-                      WHERE tgname = 'muster_deletion' AND pg_has_role(relowner, 'USAGE')
-    LOOP
-        EXECUTE format('DROP TRIGGER muster_deletion ON %s', watched_id);
-    END LOOP;
 END $$;
 
 -- Records the deletions of an applied `lost_write`, for which the trigger does nothing. `tables` is the result of muster.sum_accesses.

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use muster_catalog::AccessDeclarations;
 use muster_plan::{Catalog, DefinitionId, HashSecret, QualifiedName, quote_literal};
+use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Row};
 
 use super::captures::create_resumption_sql;
 use super::definitions::{Decision, DefinitionStates, create_states_sql};
 use super::renewals::Renewals;
 use super::{
-    BEGIN_SQL, MIGRATIONS, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL, change_schema,
-    create_migration_sql, migrate_with_subscribers, read_version,
+    BEGIN_SQL, LOCK_TIMEOUTS_MS, MIGRATIONS, OWNERSHIP_SQL, PUBLICATION_SQL, RECORD_SQL,
+    change_schema, create_migration_sql, migrate_with_subscribers, read_version,
 };
 use crate::adaptation::{COMPILER_VERSION, Deployments};
 use crate::error::Error;
@@ -49,6 +50,7 @@ pub async fn deploy_with_decisions(
     let sql = create_row_count_sql(client, catalog).await?
         + &create_catalog_sql(catalog, &states, decisions, &renewals);
     change_schema(client, |_| sql.clone()).await?;
+    drop_expired_triggers(client).await?;
     let sql = "SELECT FROM pg_event_trigger WHERE evtname = 'muster_repair'";
     if client.query_opt(sql, &[]).await?.is_none() {
         tracing::info!(
@@ -62,6 +64,51 @@ pub async fn deploy_with_decisions(
     Ok(())
 }
 
+/// Drops the triggers that record deletions for 30 days after a restore, each in a transaction of its own. That of a table which
+/// is in use stays until the next deployment.
+async fn drop_expired_triggers(client: &Client) -> Result<(), Error> {
+    let sql = "SELECT format('DROP TRIGGER IF EXISTS muster_deletion ON %s', tgrelid::regclass)
+        FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid WHERE tgname = 'muster_deletion' AND pg_has_role(relowner, 'USAGE')
+        AND NOT EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')";
+    for row in client.query(sql, &[]).await? {
+        let sql =
+            format!("SET LOCAL lock_timeout = {}; {}", LOCK_TIMEOUTS_MS[0], row.get::<_, &str>(0));
+        match client.batch_execute(&sql).await {
+            Err(error) if error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {}
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the database would refuse [`deploy_with_decisions`]. It changes nothing, and publishes no table, which would lock it.
+pub async fn try_deployment(
+    client: &mut Client,
+    catalog: &Catalog,
+    access: &AccessDeclarations,
+    decisions: &[(DefinitionId, Decision)],
+) -> Result<(), Error> {
+    let create_ownership_sql = |tables: &[String]| {
+        let block = format!(
+            "DECLARE table_ids oid[] := {}; name regclass;
+             BEGIN
+                FOR name IN SELECT oid FROM pg_class WHERE oid = ANY (table_ids) AND NOT pg_has_role(relowner, 'USAGE') LOOP
+                    RAISE insufficient_privilege USING MESSAGE = 'must be owner of table ' || name;
+                END LOOP;
+             END",
+            create_registration_sql(tables)
+        );
+        format!("DO {};", quote_literal(&block))
+    };
+    let sql = create_changes_sql(client, catalog, access, decisions, create_ownership_sql).await?;
+    let rollback_code = SqlState::from_code("MU100");
+    let sql = format!("{sql}\nDO $$ BEGIN RAISE SQLSTATE '{}'; END $$", rollback_code.code());
+    match change_schema(client, |_| sql.clone()).await {
+        Err(error) if error.get_code() == Some(&rollback_code) => Ok(()),
+        result => result,
+    }
+}
+
 /// The script that does what [`deploy_with_decisions`] would, for an administrator to review and run.
 /// This changes nothing.
 pub async fn create_deployment_sql(
@@ -69,6 +116,18 @@ pub async fn create_deployment_sql(
     catalog: &Catalog,
     access: &AccessDeclarations,
     decisions: &[(DefinitionId, Decision)],
+) -> Result<String, Error> {
+    let sql = create_changes_sql(client, catalog, access, decisions, create_publishing_sql).await?;
+    Ok(format!("BEGIN;\n{BEGIN_SQL}\n{sql}\nCOMMIT;\n"))
+}
+
+/// A whole deployment, for one transaction. `create_tables_sql` gets the result of [`list_table_arguments`].
+async fn create_changes_sql(
+    client: &Client,
+    catalog: &Catalog,
+    access: &AccessDeclarations,
+    decisions: &[(DefinitionId, Decision)],
+    create_tables_sql: impl Fn(&[String]) -> String,
 ) -> Result<String, Error> {
     let upgrade_sql = match read_version(client).await? {
         version if version == MIGRATIONS.len() => create_row_count_sql(client, catalog).await?,
@@ -78,8 +137,8 @@ pub async fn create_deployment_sql(
     };
     let renewals = Renewals::create(client, catalog, access, decisions).await?;
     Ok(format!(
-        "BEGIN;\n{BEGIN_SQL}\n{upgrade_sql}\n{PUBLICATION_SQL}\n{}\n{}\nCOMMIT;\n",
-        create_publishing_sql(&list_table_arguments(client, &renewals.catalog).await?),
+        "{upgrade_sql}\n{PUBLICATION_SQL}\n{}\n{}",
+        create_tables_sql(&list_table_arguments(client, &renewals.catalog).await?),
         create_catalog_sql(
             catalog,
             &DefinitionStates::load_for_deployment(client, access).await?,
@@ -137,7 +196,7 @@ fn create_catalog_sql(
          ON CONFLICT (id) DO UPDATE SET deployment = excluded.deployment, deployed_at = now(),\n    \
              collations = excluded.collations, search_path = excluded.search_path,\n    \
              compiler_version = excluded.compiler_version, source = excluded.source;\n\
-         SELECT muster.accept_load(), muster.record_policy_texts();\n\
+         SELECT muster.accept_load(), muster.record_policy_texts(), muster.record_table_origins();\n\
          SELECT muster.advance_clock() WHERE EXISTS (SELECT FROM muster.clock WHERE instant = '-infinity');\n\n{OWNERSHIP_SQL}\n{RECORD_SQL}",
         create_resumption_sql(decisions) + &create_push_sql(catalog),
         create_calls_sql(&renewals.catalog) + &renewals.sql,

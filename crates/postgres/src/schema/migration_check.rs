@@ -75,6 +75,7 @@ pub async fn try_migration(
     let states = DefinitionStates::load(client).await?;
     client.batch_execute(&format!("BEGIN; {SETTINGS_SQL}")).await?;
     let earlier = find_broken_definitions(client, &states).await?;
+    client.batch_execute(&format!("ROLLBACK; BEGIN; {SETTINGS_SQL}")).await?;
     let sequences_sql: Option<String> =
         client.query_one(SEQUENCES_SQL, &[&migration_sql]).await?.get(0);
     let compare = async {
@@ -85,9 +86,6 @@ pub async fn try_migration(
         client
             .batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET SESSION AUTHORIZATION; RESET ROLE; RESET search_path; {SETTINGS_SQL}"))
             .await?;
-        if version != 0 {
-            client.batch_execute(RECORD_SQL).await?;
-        }
         let mut broken = find_broken_definitions(client, &states).await?;
         broken.retain(|id, new| earlier.get(id).is_none_or(|old| old.problem != new.problem));
         Ok(broken.into_values().collect())
@@ -111,6 +109,7 @@ async fn find_broken_definitions(
     if states.get_catalogs().is_empty() {
         return Ok(broken);
     }
+    client.batch_execute(RECORD_SQL).await?;
     let deployments = Deployments::default();
     deployments.refresh(client).await?;
     let adaptations = deployments.adaptations.borrow().clone();

@@ -10,6 +10,7 @@ DECLARE
     number integer;
     types regtype[];
     query text;
+    plan jsonb;
 BEGIN
     PERFORM set_config('search_path', mutation.search_path, true);
     FOR statement, number IN SELECT * FROM jsonb_array_elements(mutation.statements) WITH ORDINALITY LOOP
@@ -28,7 +29,13 @@ BEGIN
         query := format(statement #>> '{names,probe}', VARIADIC array_prepend(nullif(mutation.column_lists[number], column_lists[number]), types::text[]));
         PERFORM set_config('role', rolname, true) FROM pg_roles WHERE rolname = statement #>> '{role,name}' AND pg_has_role(session_user, oid, 'MEMBER');
         BEGIN
-            EXECUTE 'EXPLAIN ' || query;
+            EXECUTE 'EXPLAIN (FORMAT JSON) ' || query INTO plan;
+            PERFORM FROM jsonb_path_query(plan, 'strict $.** ? (exists(@."Conflict Resolution"))') AS node,
+                         pg_index JOIN pg_class ON pg_class.oid = indexrelid
+            WHERE indrelid = to_regclass(statement ->> 'table') AND NOT indimmediate AND (node -> 'Conflict Arbiter Indexes' ? relname) IS NOT FALSE;
+            IF FOUND THEN
+                RAISE object_not_in_prerequisite_state USING MESSAGE = 'ON CONFLICT does not support a deferrable constraint';
+            END IF;
         EXCEPTION WHEN not_null_violation OR check_violation OR raise_exception OR null_value_not_allowed THEN
             NULL;  -- The planner has evaluated an expression of the arguments, which are NULL.
         END;

@@ -16,7 +16,9 @@ use std::time::Duration;
 pub(crate) use captures::{create_captures_sql, load_captures};
 pub use definitions::{Decision, DefinitionStates, OutdatedDefinition};
 pub(crate) use deploy::load_stored_catalogs;
-pub use deploy::{create_deployment_sql, deploy_catalog, deploy_with_decisions, load_catalogs};
+pub use deploy::{
+    create_deployment_sql, deploy_catalog, deploy_with_decisions, load_catalogs, try_deployment,
+};
 pub(crate) use facts::{TableFacts, TypeDescription};
 pub(crate) use generated_columns::check_generated_columns;
 pub use migration_check::{BrokenDefinition, try_migration};
@@ -56,11 +58,12 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/22_compatible_versions.sql"),
     include_str!("migrations/23_move_proofs.sql"),
     include_str!("migrations/24_dependent_writes.sql"),
+    include_str!("migrations/25_table_origins.sql"),
 ];
-/// The last migration that a node must know. Nodes that know it keep running beside the later ones, which
-/// therefore only add to the schema. Release 0.4.0 takes the number of rows in `muster.migrations` for the
-/// version, so a later migration extends the last row instead of adding one.
-const REQUIRED_VERSION: usize = 21;
+/// The versions of releases 0.3.0 and 0.4.0, which take the number of rows in `muster.migrations` for the version. Their
+/// nodes keep running beside the later migrations, which therefore only add to the schema. So an upgrade from either or
+/// from a later version extends the last row instead of adding any.
+const COUNTED_VERSIONS: [usize; 2] = [12, 21];
 /// Opens every schema change. The advisory lock, "muster" in ASCII, serializes them, and the idle
 /// timeout releases the locks of a paused process. The event triggers are bypassed because the
 /// transaction reports its changes itself. A statement that waits for a table's lock blocks the
@@ -149,19 +152,19 @@ pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
         if version > 0 {
             sql += &create_cleanup_sql(number - 1);
         }
-        let record = if number <= REQUIRED_VERSION {
-            format!("INSERT INTO muster.migrations VALUES ({number})")
-        } else {
-            format!(
-                "UPDATE muster.migrations SET extended_to = {number} WHERE version = {REQUIRED_VERSION}"
-            )
-        };
-        sql += &format!("{migration}\n{record};\n\n");
+        sql += &format!("{migration}\n");
+        if version < COUNTED_VERSIONS[0] && number <= COUNTED_VERSIONS[1] {
+            sql += &format!("INSERT INTO muster.migrations VALUES ({number});\n\n");
+        }
     }
     // A node streams from the publication even before the first deployment.
     if sql.is_empty() {
         sql
     } else {
+        sql += &format!(
+            "UPDATE muster.migrations SET extended_to = {} WHERE version = (SELECT max(version) FROM muster.migrations);\n",
+            MIGRATIONS.len()
+        );
         format!("{sql}{push_sql}{PUBLICATION_SQL}{OWNERSHIP_SQL}{RECORD_SQL}")
     }
 }

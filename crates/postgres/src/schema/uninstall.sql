@@ -18,7 +18,8 @@ BEGIN
         SELECT object.type, object.identity
         FROM pg_depend AS d, pg_identify_object(d.classid, d.objid, d.objsubid) AS object
         WHERE deptype = 'n' AND (pg_identify_object(d.refclassid, d.refobjid, 0)).schema = 'muster'
-          AND object.identity !~ '^muster_| muster\.|^muster\.') AS objects;
+          AND object.identity !~ ' muster\.|^muster\.'
+          AND NOT (object.type IN ('trigger', 'event trigger') AND starts_with(object.identity, 'muster_'))) AS objects;
     IF foreign_objects IS NOT NULL THEN
         RAISE dependent_objects_still_exist USING MESSAGE = format(
             'these objects are not Muster''s, and would be dropped with its schema: %s; drop them, or '
@@ -34,6 +35,15 @@ BEGIN
             'muster.read_attachment(hash), and then run TRUNCATE muster.attachments CASCADE';
     END IF;
 END $$;
+
+-- A renamed table has its earlier replica identity under its first name.
+INSERT INTO muster.tables (schema_name, table_name, previous_identity, previous_identities)
+SELECT nspname, relname, previous_identity, previous_identities
+FROM muster.table_origins JOIN muster.tables USING (schema_name, table_name)
+JOIN pg_publication_rel AS entry ON (entry.oid, prrelid) = (entry_id, table_id)
+JOIN pg_class AS c ON c.oid = table_id JOIN pg_namespace AS n ON n.oid = relnamespace
+WHERE (nspname, relname) <> (schema_name::name, table_name::name)
+ON CONFLICT (schema_name, table_name) DO UPDATE SET previous_identity = excluded.previous_identity, previous_identities = excluded.previous_identities;
 
 SELECT muster.wait_for_table_users(
     ARRAY(SELECT member_id FROM muster.table_members WHERE schema_name <> 'muster'));

@@ -2,7 +2,7 @@
 -- compatible migrations that followed it.
 ALTER TABLE muster.migrations ADD extended_to integer;
 
--- Release 0.4.0 does not see compatible migrations, and its deployment would install its own push functions.
+-- A release up to 0.4.0 does not see compatible migrations. It would repeat those that it knows, or install its own push functions.
 CREATE FUNCTION muster.refuse_earlier_deployment() RETURNS trigger LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -10,7 +10,15 @@ BEGIN
         'a later release has upgraded the muster schema; upgrade this program';
 END $$;
 
-CREATE TRIGGER refuse_earlier_deployment BEFORE INSERT ON muster.catalogs FOR EACH STATEMENT
-WHEN (current_setting('muster.is_handling_ddl', true) = 'on'
-      AND current_setting('muster.reads_extended_version', true) IS DISTINCT FROM 'on')
-EXECUTE FUNCTION muster.refuse_earlier_deployment();
+DO $$
+DECLARE
+    name text;
+BEGIN
+    FOREACH name IN ARRAY '{catalogs, migrations}'::text[] LOOP
+        EXECUTE format($sql$
+            CREATE TRIGGER refuse_earlier_deployment BEFORE INSERT ON muster.%I FOR EACH STATEMENT
+            WHEN (current_setting('muster.is_handling_ddl', true) = 'on'
+                  AND current_setting('muster.reads_extended_version', true) IS DISTINCT FROM 'on')
+            EXECUTE FUNCTION muster.refuse_earlier_deployment()$sql$, name);
+    END LOOP;
+END $$;
