@@ -14,7 +14,7 @@ DO $$
 DECLARE
     name text;
 BEGIN
-    FOREACH name IN ARRAY '{catalogs, migrations}'::text[] LOOP
+    FOREACH name IN ARRAY '{catalogs, migrations, tables}'::text[] LOOP
         EXECUTE format($sql$
             CREATE TRIGGER refuse_earlier_deployment BEFORE INSERT ON muster.%I FOR EACH STATEMENT
             WHEN (current_setting('muster.is_handling_ddl', true) = 'on'
