@@ -241,6 +241,7 @@ impl<'a> Compiler<'a> {
             format_version,
             id,
             adapted_from: None,
+            sender_version: None,
             queries,
             mutations,
             secured_tables,

@@ -34,6 +34,14 @@ pub struct Catalog {
     /// They are part of no definition's id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attachment_columns: Vec<crate::AttachmentColumn>,
+    /// The major and minor version of the node that has sent it, from 0.5 on. A node drops the members that it does not know.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sender_version: Option<[u32; 2]>,
+}
+
+fn get_own_version() -> [u32; 2] {
+    [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR")]
+        .map(|number| number.parse().unwrap_or_default())
 }
 
 /// A query may read this table although it has row-level security.
@@ -99,6 +107,16 @@ impl Catalog {
 
     pub fn to_json(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("a catalog has no map and no fallible serializer")
+    }
+
+    /// The JSON that a node sends to a device.
+    pub fn to_served_json(&self) -> Vec<u8> {
+        Self { sender_version: Some(get_own_version()), ..self.clone() }.to_json()
+    }
+
+    /// Whether the node that has sent it knew every member that this release does.
+    pub fn is_served_whole(&self) -> bool {
+        self.sender_version >= Some(get_own_version())
     }
 
     pub fn find_query(&self, name: &str) -> Option<&Arc<QueryPlan>> {

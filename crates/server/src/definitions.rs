@@ -226,7 +226,7 @@ impl Definitions {
     /// The id and the JSON of what devices get for the deployed catalog `id`, unless that is retired.
     pub fn get_served_catalog(&self, id: DefinitionId) -> Option<(DefinitionId, Bytes)> {
         let (catalog, json) = self.catalogs.get(&id)?;
-        Some((catalog.id, json.get_or_init(|| catalog.to_json().into()).clone()))
+        Some((catalog.id, json.get_or_init(|| catalog.to_served_json().into()).clone()))
     }
 
     pub fn bind_subscription(

@@ -232,12 +232,13 @@ impl Device {
     }
 
     pub(super) fn get_catalog_request(&self) -> CatalogRequest {
+        let get_whole_id = |catalog: &Catalog| catalog.is_served_whole().then_some(catalog.id);
         match (self.catalog_state, self.queries.get_catalog()) {
-            (CatalogState::Bundled, Some(catalog)) => CatalogRequest::Bundled {
-                id: catalog.adapted_from.unwrap_or(catalog.id),
-                known_id: catalog.id,
-            },
-            (_, catalog) => CatalogRequest::Newest(catalog.map(|catalog| catalog.id)),
+            (CatalogState::Bundled, Some(catalog)) => {
+                let id = catalog.adapted_from.unwrap_or(catalog.id);
+                CatalogRequest::Bundled { id, known_id: get_whole_id(catalog).unwrap_or(id) }
+            }
+            (_, catalog) => CatalogRequest::Newest(catalog.and_then(get_whole_id)),
         }
     }
 

@@ -19,7 +19,7 @@ fn requests_wait_in_order_for_the_first_catalog_which_is_then_stored() {
     }
     script.connect();
     assert!(script.responses.is_empty());
-    script.receive(ServerMessage::Catalog(CATALOG.to_json().into()));
+    script.receive(ServerMessage::Catalog(CATALOG.to_served_json().into()));
     assert!(matches!(
         script.responses[..],
         [
@@ -34,6 +34,17 @@ fn requests_wait_in_order_for_the_first_catalog_which_is_then_stored() {
     script.take_part(1);
     script.connect();
     assert_eq!(script.hello.unwrap().catalog, CatalogRequest::Newest(Some(CATALOG.id)));
+}
+
+#[test]
+fn catalog_from_a_node_of_an_earlier_release_is_requested_again() {
+    let mut script = Script::open_with(|config| config.catalog = None);
+    script.connect();
+    script.receive(ServerMessage::Catalog(CATALOG.to_json().into()));
+    script.reopen(&[]);
+    script.take_part(1);
+    script.connect();
+    assert_eq!(script.hello.unwrap().catalog, CatalogRequest::Newest(None));
 }
 
 #[test]

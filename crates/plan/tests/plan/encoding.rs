@@ -120,6 +120,7 @@ fn a_catalog_of_another_format_version_is_refused() {
         source: None,
         composed_queries: Vec::new(),
         attachment_columns: Vec::new(),
+        sender_version: None,
         secured_tables: Vec::new(),
         format_version: Catalog::FORMAT_VERSION,
         adapted_from: None,

@@ -103,6 +103,15 @@ fn create_plan_sql(plan: &MutationPlan, origin: PlanOrigin) -> String {
             format!("BEGIN {sql} EXCEPTION WHEN undefined_object OR invalid_schema_name THEN END");
         sql = format!("DO {};\n", quote_literal(&block));
     }
+    if let PlanOrigin::Compiled = origin {
+        // A change of a column's type has given the same SQL another id.
+        sql += &format!(
+            "UPDATE muster.mutations SET applies_after_restore = {0} WHERE name = {1} AND applies_after_restore <> {0}\n\
+             AND jsonb_path_query_array(statements, '$[*].sql') = jsonb_path_query_array({statements}, '$[*].sql');\n",
+            plan.applies_after_restore,
+            quote_literal(&plan.name)
+        );
+    }
     format!(
         "{sql}INSERT INTO muster.mutations (id, name, parameter_names, call_sql, statements, column_lists, applies_after_restore, shared_functions, versionless_functions, call_forms)\n\
          SELECT '{id}', {}, ARRAY[{names}]::text[], {}, own, muster.format_column_lists(own), {}, {}, {}, {call_forms}\n\

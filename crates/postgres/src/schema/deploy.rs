@@ -117,8 +117,59 @@ pub async fn create_deployment_sql(
     access: &AccessDeclarations,
     decisions: &[(DefinitionId, Decision)],
 ) -> Result<String, Error> {
+    let precondition_sql = create_precondition_sql(client, catalog).await?;
     let sql = create_changes_sql(client, catalog, access, decisions, create_publishing_sql).await?;
-    Ok(format!("BEGIN;\n{BEGIN_SQL}\n{sql}\nCOMMIT;\n"))
+    Ok(format!("BEGIN;\n{BEGIN_SQL}\n{precondition_sql}\n{sql}\nCOMMIT;\n"))
+}
+
+/// Gives a script the `search_path` of `client`, and fails it if what `catalog` was compiled and decided against has changed:
+/// the columns and policies of its tables, or the other catalogs.
+async fn create_precondition_sql(client: &Client, catalog: &Catalog) -> Result<String, Error> {
+    let statements = catalog.mutations.iter().flat_map(|plan| &plan.statements);
+    let tables = (catalog.queries.iter().flat_map(|plan| plan.iter_read_tables()))
+        .chain(statements.filter_map(|statement| Some(&statement.get_table()?.name)));
+    let names = BTreeSet::from_iter(tables.map(|name| quote_literal(&name.to_sql())));
+    let catalogs = match read_version(client).await? {
+        0 => "to_regclass('muster.catalogs')".to_owned(),
+        _ => format!(
+            "ARRAY(SELECT (encode(id, 'hex'), deployment) FROM muster.catalogs WHERE encode(id, 'hex') <> '{:016x}' ORDER BY id)",
+            u64::from_be_bytes(catalog.id.0)
+        ),
+    };
+    let state = format!(
+        "(SELECT encode(sha256(convert_to(concat({catalogs}, array_agg((name,
+            ARRAY(SELECT (attname, format_type(atttypid, atttypmod), attcollation::regcollation, attgenerated,
+                          (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE (adrelid, adnum) = (attrelid, attnum) AND attgenerated <> ''))
+                  FROM pg_attribute WHERE attrelid = to_regclass(name) AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+            ARRAY(SELECT (polname, polcmd, polpermissive, polroles::regrole[], pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+                  FROM pg_policy WHERE polrelid = to_regclass(name) ORDER BY polname)) ORDER BY name)), 'UTF8')), 'hex')
+          FROM unnest(ARRAY[{}]::text[]) AS name)",
+        Vec::from_iter(names).join(", ")
+    );
+    let path_sql = "SELECT coalesce(string_agg(quote_ident(name), ', '), '') FROM unnest(current_schemas(false)) AS name WHERE name !~ '^pg_temp_'";
+    // These decide how an expression's constants are printed.
+    let settings_sql =
+        "SET LOCAL TimeZone = UTC; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres;";
+    client.batch_execute(&format!("BEGIN; {settings_sql}")).await?;
+    let row = client.query_one(&format!("SELECT ({path_sql}), {state}"), &[]).await;
+    client.batch_execute("ROLLBACK").await?;
+    let row = row?;
+    let block = format!(
+        "BEGIN {settings_sql}
+            IF {state} <> '{}' THEN
+                RAISE object_not_in_prerequisite_state USING MESSAGE =
+                    'the tables or the deployed catalogs have changed since this script was printed; print it again';
+            END IF;
+            RAISE SQLSTATE 'MU100';
+         EXCEPTION WHEN SQLSTATE 'MU100' THEN
+         END",
+        row.get::<_, &str>(1)
+    );
+    Ok(format!(
+        "SELECT set_config('search_path', {}, true);\nDO {};\n",
+        quote_literal(row.get(0)),
+        quote_literal(&block)
+    ))
 }
 
 /// A whole deployment, for one transaction. `create_tables_sql` gets the result of [`list_table_arguments`].
