@@ -379,6 +379,7 @@ impl Device {
 
     fn publish_changes(&mut self) {
         self.update_queries(Queries::publish_results);
+        self.writes.set_reflected_id(self.queries.find_reflected_id());
         let events = self.writes.take_events();
         if events.iter().any(|event| matches!(event, Event::RejectionWithdrawn { .. })) {
             self.attachments.invalidate_uses();

@@ -193,6 +193,26 @@ impl Queries {
         }
     }
 
+    /// The last mutation that every subscribed result reflects. A re-executed one shows most effects of a write
+    /// only once the server has run it again.
+    pub fn find_reflected_id(&self) -> MutationId {
+        let is_followed = |query: &&Query| {
+            query.subscriber_count > 0 && query.error.is_none() && !query.is_hidden
+        };
+        let watermarks = self.by_id.values().filter(is_followed).filter_map(|query| {
+            let confirmed = query.confirmed.as_ref()?;
+            let (reads, watermark) = (
+                &confirmed.binding.plan.reexecution.as_ref()?.reads,
+                confirmed.checkpoint.watermark,
+            );
+            reads
+                .iter()
+                .any(|read| self.last_write_ids.get(&read.table) > Some(&watermark))
+                .then_some(watermark)
+        });
+        watermarks.min().unwrap_or(MutationId::MAX)
+    }
+
     /// The rows of the query's own membership, which are what other queries read.
     pub(super) fn get_membership_rows(&mut self, id: QueryId) -> Rows {
         let query = &self.by_id[&id];

@@ -47,6 +47,8 @@ pub(crate) struct WriteLog {
     undone_ids: BTreeSet<MutationId>,
     /// The pending mutations that get an [`Event::Verdict`].
     watched_ids: BTreeSet<MutationId>,
+    /// A later mutation is not reported as applied, because a subscribed result may lack its effect.
+    reflected_id: MutationId,
     random: Random,
     /// Covers the mutations after `verdicts.verified_id`.
     dependencies: Dependencies,
@@ -75,6 +77,7 @@ impl WriteLog {
             sent_id: state.last_id,
             undone_ids: BTreeSet::new(),
             watched_ids: BTreeSet::new(),
+            reflected_id: MutationId::MAX,
             random,
             dependencies: Dependencies::default(),
             blocked_write: None,

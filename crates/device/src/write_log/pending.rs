@@ -44,6 +44,12 @@ impl WriteLog {
         Ok(verdict)
     }
 
+    pub fn set_reflected_id(&mut self, id: MutationId) {
+        if std::mem::replace(&mut self.reflected_id, id) < id {
+            self.report_verdicts();
+        }
+    }
+
     /// Emits the verdicts of the watched writes that now have one.
     pub(super) fn report_verdicts(&mut self) {
         let decided_ids = self.watched_ids.range(..=self.verdicts.verified_id);
@@ -71,7 +77,8 @@ impl WriteLog {
             Some(stored) if stored.is_rejected => Ok(Some(Verdict::Rejected(None))),
             Some(stored) if stored.mutation.plan.id == UNDONE_PLAN_ID => Ok(Some(Verdict::Undone)),
             None if !self.queue.is_unreported(id)? => Err(Error::UnknownWrite(id)),
-            _ => Ok((id <= self.verdicts.verified_id).then_some(Verdict::Applied)),
+            _ => Ok((id <= self.verdicts.verified_id.min(self.reflected_id))
+                .then_some(Verdict::Applied)),
         }
     }
 
