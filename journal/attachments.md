@@ -34,7 +34,8 @@ multipart upload has parts of at least 5 MB, which a photo on a bad link would n
 form would save the copy, but the application's other programs could not presign a URL.
 
 Copying files when a key moves would lengthen the fence, and would miss a device that changes shard between its write and its
-upload. So a node looks in every shard on a miss, and an orphan is one that no shard names.
+upload. So a node looks in every shard on a miss, and an orphan is one that no shard names. A move also
+[copies them](bugs/move-left-attachments-behind.md), outside the fence.
 
 In S3 an orphan is moved to another prefix, and has no mark in a database. Shards share the bucket, so a mark would have to be
 cleared in all of them before an upload could count as confirmed.
@@ -76,7 +77,6 @@ process timed four fsyncs of 4 kB: 12 ms at the median, and up to 1.0 s. A confi
 
 - A declared column holds one hash. Arrays and JSON documents would need the compiler to follow a hash through their functions.
 - A `not_uploaded` file is polled. A notification through the change stream would be sooner and cheaper.
-- A damaged copy on the server is found by each download, and nothing repairs it.
 - The device's file has no second copy of its tables, as the write queue has.
 - The deterministic simulation and the fleet simulator make no attachments.
-- A chunk that waits for a cancelled synchronous commit counts as durable. The check in the next epoch covers that only while the cache has the file.
+- A write whose row another writer has removed from every query is rejected, although its device was shown the hash ([options](attachment-rights.md)).

@@ -13,7 +13,7 @@ use muster_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::Instant;
 
-use crate::attachments::reject_unproven_writes;
+use crate::attachments::{WAIT_CODE, check_named_hashes};
 use crate::changed_claims::{RecordedClaimList, check_changed_claims, get_range_size};
 use crate::connections::session::{Session, lock};
 use crate::connections::transport::FRAME_SIZE_MAX;
@@ -177,10 +177,10 @@ async fn submit_push<'a>(
             ));
         }
     }
-    if let Ok((request, _)) = &mut bound
-        && let Err(error) = reject_unproven_writes(node, session, &mut request.mutations).await
+    if let Ok((request, unbound_error)) = &mut bound
+        && let Some(error) = check_named_hashes(node, session, request).await
     {
-        bound = Err(error);
+        *unbound_error = Some(error);
     }
     let submitted = bound.map(|(request, unbound_error)| {
         let unbound_sequence = push.first_sequence + request.mutations.len() as u64;
@@ -195,11 +195,13 @@ async fn submit_push<'a>(
         node.metrics.push_seconds.observe(started_at.elapsed().as_secs_f64());
         let outcome = match (outcome, unbound_error) {
             (PushOutcome::Committed(cursor), Some((sequence, error))) => {
-                if error.code != ErrorCode::UnknownDefinition || cursor.sequence + 1 != sequence {
-                    return Err(error);
-                }
-                let (cursor, code) =
-                    (StreamCursor { sequence, ..cursor }, "unknown_definition".to_owned());
+                let code = match error.code {
+                    _ if cursor.sequence + 1 != sequence => return Err(error),
+                    ErrorCode::UnknownDefinition => "unknown_definition",
+                    ErrorCode::QueryFailed => WAIT_CODE,
+                    _ => return Err(error),
+                };
+                let (cursor, code) = (StreamCursor { sequence, ..cursor }, code.to_owned());
                 let detail = error.message.clone();
                 PushOutcome::Waiting { wait: Wait { cursor, code, reason: error.message }, detail }
             }

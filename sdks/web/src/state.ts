@@ -96,7 +96,7 @@ export interface Download {
 /** A write that the server neither applies nor rejects for now, and that the later ones wait for. */
 export interface BlockedWrite {
   readonly mutationId: number;
-  /** A SQLSTATE, `unknown_definition` or `restore_not_declared`. */
+  /** A SQLSTATE, `unknown_definition`, `attachment_unchecked` or `restore_not_declared`. */
   readonly code: string;
   readonly reason: string;
 }

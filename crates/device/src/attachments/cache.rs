@@ -105,13 +105,28 @@ impl Attachments {
         self.delete_file(file)
     }
 
-    /// Erases every file that the server has, because the user may have lost the right to it. The
-    /// writes up to `expired_id` have left the store.
-    pub fn erase_cache(&mut self, expired_id: MutationId) -> Result<(), Error> {
+    pub fn cancel_downloads(&mut self) {
         self.changed_hashes.extend(self.downloads.cancel_all());
+    }
+
+    /// Erases every file that the server has, because the user may have lost the right to it. The
+    /// writes up to `expired_id` have left the store. Downloads start again, so a node decides on them.
+    pub fn erase_cache(&mut self, expired_id: MutationId) -> Result<(), Error> {
+        let result = self.erase_files(expired_id);
+        let (Err(Error::StoreCorrupt(cause)), Some(store)) = (&result, &mut self.store) else {
+            return result;
+        };
+        store.reset_cache()?;
+        self.error = Some(format!("the cached attachments were deleted after damage: {cause}"));
+        self.drafts.clear();
+        self.cancel_downloads();
+        Ok(())
+    }
+
+    fn erase_files(&mut self, expired_id: MutationId) -> Result<(), Error> {
         let Some(store) = &self.store else { return Ok(()) };
         store.expire_uses(expired_id)?;
-        for hash in store.list_evictable_files()? {
+        for hash in store.list_erasable_files()? {
             self.evict_file(hash)?;
         }
         while self.has_garbage {

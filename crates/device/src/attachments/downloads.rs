@@ -6,7 +6,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use muster_plan::AttachmentHash;
 use muster_protocol::{
-    AttachmentRequest, DownloadFailure, QueryReference, count_chunks, is_chunk_size,
+    ATTACHMENT_QUERY_COUNT_MAX, AttachmentRequest, DownloadFailure, QueryReference, count_chunks,
+    is_chunk_size,
 };
 
 use super::{AttachmentState, Attachments, FAILURE_DELAY_MAX, get_retry_delay};
@@ -203,6 +204,8 @@ impl Attachments {
             return Ok(());
         }
         let mut queries = find_queries();
+        // The node also tries the connection's subscriptions.
+        queries.truncate(ATTACHMENT_QUERY_COUNT_MAX);
         if queries.is_empty() {
             queries.extend(
                 earlier
@@ -231,10 +234,10 @@ impl Attachments {
         };
         let downloads = &mut self.downloads;
         downloads.cancel_download(hash);
-        if let Some(&last) =
-            downloads.order.back().filter(|_| downloads.order.len() == DOWNLOAD_COUNT_MAX)
+        if downloads.order.len() == DOWNLOAD_COUNT_MAX
+            && let Some(last) = downloads.order.pop_back()
         {
-            downloads.cancel_download(last);
+            downloads.by_hash.remove(&last);
         }
         downloads.order.insert(if is_prefetch { downloads.order.len() } else { 0 }, hash);
         downloads.by_hash.insert(hash, download);

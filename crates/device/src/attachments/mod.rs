@@ -11,7 +11,7 @@ mod uploads;
 mod uses;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use api::*;
@@ -25,8 +25,11 @@ use muster_protocol::{
 };
 use uploads::Uploads;
 
-use crate::store::{AttachmentStore, FileRecord, FileState, UseState};
-use crate::{Error, MutationId, Time};
+use crate::store::{
+    ATTACHMENTS_SUFFIX, AttachmentStore, FileRecord, FileState, RESERVE_SUFFIX, Reserve, UseState,
+    append_suffix,
+};
+use crate::{Error, MutationId, StorageLimits, Time};
 
 /// The longest delay between two attempts of a transfer that the node or its storage has failed.
 const FAILURE_DELAY_MAX: Duration = Duration::from_secs(30);
@@ -35,7 +38,8 @@ const FAILURE_DELAY_MAX: Duration = Duration::from_secs(30);
 pub(crate) struct Attachments {
     /// The time of the input that is being handled.
     pub now: Time,
-    path: PathBuf,
+    store_path: PathBuf,
+    reserved_size: u64,
     /// `None` until the first file or write needs it.
     store: Option<AttachmentStore>,
     cache_size_max: u64,
@@ -65,24 +69,36 @@ fn get_retry_delay(failure_count: u32, delay_max: Duration) -> Duration {
     Duration::from_millis(500 << failure_count.min(12)).min(delay_max)
 }
 
+fn open_reserve(store_path: &Path, size: u64) -> Reserve {
+    Reserve::new(append_suffix(store_path, RESERVE_SUFFIX), size)
+}
+
 impl Attachments {
     /// A damaged file fails only the operations that need it. `last_id` is the last saved write.
-    pub fn open(path: PathBuf, cache_size_max: u64, last_id: MutationId) -> Result<Self, Error> {
+    pub fn open(
+        store_path: &Path,
+        limits: StorageLimits,
+        last_id: MutationId,
+    ) -> Result<Self, Error> {
+        let path = append_suffix(store_path, ATTACHMENTS_SUFFIX);
         let (store, error) = match AttachmentStore::open_existing(&path) {
             Err(error @ Error::StoreCorrupt(_)) => (None, Some(format!("attachments: {error}"))),
             result => (result?, None),
         };
+        let store =
+            store.map(|store| store.with_reserve(open_reserve(store_path, limits.reserved_size)));
         if let Some(store) = &store {
-            // On a full disk they stay until the next opening, and pin too much.
+            // After a failure they stay until the next opening, and pin too much.
             let _ = store.delete_drafts().and_then(|()| store.delete_uses_after(last_id));
         }
         Ok(Self {
             now: Time::default(),
             has_garbage: store.is_some(),
             trim_at: store.as_ref().map(|_| Duration::ZERO),
-            path,
+            store_path: store_path.to_owned(),
+            reserved_size: limits.reserved_size,
             store,
-            cache_size_max,
+            cache_size_max: limits.attachment_cache_size,
             drafts: BTreeMap::new(),
             uploads: Uploads::default(),
             downloads: Downloads::default(),
@@ -97,7 +113,10 @@ impl Attachments {
 
     fn get_store(&mut self) -> Result<&AttachmentStore, Error> {
         if self.store.is_none() {
-            self.store = Some(AttachmentStore::create(&self.path)?);
+            let store =
+                AttachmentStore::create(&append_suffix(&self.store_path, ATTACHMENTS_SUFFIX))?;
+            self.store =
+                Some(store.with_reserve(open_reserve(&self.store_path, self.reserved_size)));
         }
         Ok(self.store.as_ref().expect("it was just created"))
     }
@@ -125,7 +144,9 @@ impl Attachments {
             Some(FileState::Local) if self.has_use(hash, UseState::Pending)? => (Uploading, 0),
             Some(FileState::Local) => (Local, 0),
             Some(FileState::Due) => (Uploading, self.uploads.count_saved_chunks(hash)),
-            Some(FileState::Uploaded | FileState::Downloaded) => (Stored, u32::MAX),
+            Some(FileState::Uploaded | FileState::Downloaded | FileState::AddedAgain) => {
+                (Stored, u32::MAX)
+            }
             Some(FileState::Damaged) => (Damaged, 0),
             _ => self.downloads.get_progress(hash),
         };

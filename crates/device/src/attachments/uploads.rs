@@ -164,13 +164,17 @@ impl Attachments {
             return Ok(None);
         }
         if self.uploads.checked_epoch != Some(epoch) {
-            self.uploads.unchecked_hashes =
-                self.get_store()?.list_files(FileState::Uploaded, usize::MAX)?;
+            let store = self.get_store()?;
+            let hashes = [
+                store.list_released_files()?,
+                store.list_files(FileState::AddedAgain, usize::MAX)?,
+                store.list_files(FileState::Uploaded, usize::MAX)?,
+            ];
+            self.uploads.unchecked_hashes = hashes.concat();
             self.uploads.checked_epoch = Some(epoch);
         }
-        let unchecked = &mut self.uploads.unchecked_hashes;
-        let hashes =
-            unchecked.split_off(unchecked.len().saturating_sub(ATTACHMENT_CHECK_COUNT_MAX));
+        let batch = self.uploads.unchecked_hashes.rchunks(ATTACHMENT_CHECK_COUNT_MAX).next();
+        let hashes = batch.unwrap_or_default().to_vec();
         self.uploads.is_checking = !hashes.is_empty();
         Ok(self.uploads.is_checking.then_some(AttachmentRequest::Check(hashes)))
     }
@@ -180,8 +184,7 @@ impl Attachments {
         result: Result<Vec<AttachmentHash>, WireError>,
     ) -> Result<(), Error> {
         self.uploads.is_checking = false;
-        // After any failure, the check starts again.
-        let epoch = self.uploads.checked_epoch.take();
+        // After any failure, the same hashes are sent again.
         let missing_hashes = match result {
             Ok(hashes) => hashes,
             Err(error) => {
@@ -193,14 +196,28 @@ impl Attachments {
             }
         };
         for hash in missing_hashes {
-            if let Some(file) =
-                self.find_file(hash)?.filter(|file| file.state == FileState::Uploaded)
-            {
-                self.set_file_state(file, FileState::Due)?;
-                self.uploads.may_have_due_files = true;
+            match self.find_file(hash)? {
+                Some(file) if matches!(file.state, FileState::Uploaded | FileState::AddedAgain) => {
+                    self.set_file_state(file, FileState::Due)?;
+                    self.uploads.may_have_due_files = true;
+                }
+                Some(_) => {}
+                None => self.report_lost_file(hash)?,
             }
         }
-        self.uploads.checked_epoch = epoch;
+        let unchecked = &mut self.uploads.unchecked_hashes;
+        unchecked.truncate(unchecked.len().saturating_sub(ATTACHMENT_CHECK_COUNT_MAX));
+        Ok(())
+    }
+
+    fn report_lost_file(&mut self, hash: AttachmentHash) -> Result<(), Error> {
+        let now_ms = self.now.unix_ms;
+        self.get_store()?.save_lost_file(hash, now_ms)?;
+        self.downloads.cancel_download(hash);
+        self.changed_hashes.push(hash);
+        self.error = Some(format!(
+            "the server has lost the attachment {hash}, and this device has evicted it; add it again"
+        ));
         Ok(())
     }
 

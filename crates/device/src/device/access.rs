@@ -80,7 +80,11 @@ impl Device {
             return Ok(());
         }
         if !self.access.is_verified {
-            self.erase_attachments()?;
+            match self.erase_attachments() {
+                // Damage to the attachments must not stop the writes and the lists.
+                Err(error @ Error::StoreCorrupt(_)) => self.last_error = Some(error.to_string()),
+                result => result?,
+            }
         }
         if self.update_queries(Queries::delete_hidden_queries)? {
             self.access.erased_through_id = Some(self.writes.get_last_id());
@@ -151,6 +155,7 @@ impl Device {
     pub(super) fn wipe_confirmed_data(&mut self) -> Result<(), Error> {
         let result =
             self.run_with_disk_space(|device| device.update_queries(Queries::wipe_confirmed_data));
+        self.attachments.cancel_downloads();
         let result = self.erase_attachments().and(result);
         if result != Ok(true) {
             self.access.erased_through_id = Some(self.writes.get_last_id());

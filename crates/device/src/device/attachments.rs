@@ -1,7 +1,7 @@
 //! Connects the attachments with the application's requests, the write log, the queries and the link.
 
 use muster_overlay::Mutation;
-use muster_protocol::{AttachmentRequest, ClientMessage};
+use muster_protocol::{AttachmentProof, AttachmentRequest, ClientMessage};
 
 use super::Device;
 use crate::attachments::ORPHAN_RETENTION;
@@ -10,6 +10,22 @@ use crate::{AttachmentCommand, Error, Event, Output, Response};
 
 /// It keeps the proofs of a device's pushes within what a node holds for a connection.
 const NAMED_COUNT_MAX: usize = 1000;
+/// Beyond it, the proofs of one frame repeat no query. A node tries each query for every hash.
+const REPEATED_ARGUMENTS_SIZE_MAX: usize = 1 << 20;
+
+/// Each hash of a list has a copy of the query's arguments, and all copies can exceed a frame.
+fn remove_repeated_queries(proofs: &mut Vec<AttachmentProof>) {
+    let (mut queries, mut repeated_size) = (foldhash::HashSet::default(), 0);
+    proofs.retain(|proof| match proof {
+        AttachmentProof::Query(_, query)
+            if !queries.insert((query.definition, query.arguments.clone())) =>
+        {
+            repeated_size += size_of::<crate::AttachmentHash>() + query.arguments.len();
+            repeated_size <= REPEATED_ARGUMENTS_SIZE_MAX
+        }
+        _ => true,
+    });
+}
 
 impl Device {
     pub(super) fn run_attachment_command(
@@ -18,6 +34,7 @@ impl Device {
     ) -> Result<Response, Error> {
         self.require_signed_in()?;
         let Self { attachments, queries, .. } = self;
+        let mut sources = None;
         let hash = match command {
             AttachmentCommand::Add { draft_id, offset, bytes, is_last } => {
                 let result = self.add_bytes(draft_id, offset, &bytes, is_last);
@@ -25,14 +42,16 @@ impl Device {
             }
             AttachmentCommand::GetStatus(hash) => Some(hash),
             AttachmentCommand::Download(hash) => {
-                attachments
-                    .start_download(hash, false, || queries.find_attachment_queries(hash))?;
+                attachments.start_download(hash, false, || {
+                    queries.find_attachment_queries(hash, &mut sources)
+                })?;
                 Some(hash)
             }
             AttachmentCommand::Prefetch(hashes) => {
                 for hash in hashes {
-                    attachments
-                        .start_download(hash, true, || queries.find_attachment_queries(hash))?;
+                    attachments.start_download(hash, true, || {
+                        queries.find_attachment_queries(hash, &mut sources)
+                    })?;
                 }
                 None
             }
@@ -81,9 +100,14 @@ impl Device {
                 "{name} names {count} attachments, more than {NAMED_COUNT_MAX}"
             )));
         }
+        let mut sources = None;
         let uses = named.into_iter().map(|named| {
             let hash = named.hash;
-            Ok((hash, attachments.create_proofs(named, || queries.find_attachment_queries(hash))?))
+            Ok((
+                hash,
+                attachments
+                    .create_proofs(named, || queries.find_attachment_queries(hash, &mut sources))?,
+            ))
         });
         let uses = uses.collect::<Result<_, Error>>()?;
         self.repeat_while_full(
@@ -108,6 +132,7 @@ impl Device {
                 );
             }
         }
+        remove_repeated_queries(&mut proofs);
         if !proofs.is_empty() {
             messages.insert(0, ClientMessage::Attachment(AttachmentRequest::Prove(proofs)));
         }

@@ -18,8 +18,8 @@ use crate::link::{Dialer, Link};
 use crate::queries::{Effect, Queries};
 use crate::random::Random;
 use crate::store::{
-    ATTACHMENTS_SUFFIX, Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve,
-    ReserveShare, append_suffix,
+    Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve, ReserveShare,
+    append_suffix,
 };
 use crate::write_log::WriteLog;
 use crate::{
@@ -160,12 +160,7 @@ impl Device {
             random,
         )?;
         (queries.now, queries.is_reserved_space_exceeded) = (now, is_reserved_space_exceeded);
-        let attachments_path = append_suffix(&config.store_path, ATTACHMENTS_SUFFIX);
-        let mut attachments = Attachments::open(
-            attachments_path,
-            config.storage.attachment_cache_size,
-            state.last_id,
-        )?;
+        let mut attachments = Attachments::open(&config.store_path, config.storage, state.last_id)?;
         attachments.now = now;
         let mut device = Self {
             device_id: state.device_id,

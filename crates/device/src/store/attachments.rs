@@ -1,5 +1,9 @@
 //! The file that holds attachments, in chunks, and the writes that name them.
+//!
+//! On a full disk, even a deletion needs space for the WAL. So each change that adds neither a chunk
+//! nor a proof borrows the reserve, and those that add one wait until the reserve is restored.
 
+use std::cell::RefCell;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -7,8 +11,8 @@ use muster_plan::AttachmentHash;
 use muster_protocol::{AttachmentProof, Outline, Preimage, append_item, count_chunks, hash_chunk};
 use rusqlite::{Connection, OptionalExtension, Params};
 
-use super::wal::truncate_wal;
-use super::{Format, Queue, open_connection, prepare_file, read_version};
+use super::wal::{truncate_wal, truncate_wal_of_page_size};
+use super::{Format, Queue, Reserve, open_connection, prepare_file, read_version, reset_file};
 use crate::{Error, MutationId};
 
 const FORMAT: Format = Format {
@@ -28,6 +32,8 @@ const FORMAT: Format = Format {
         CREATE INDEX uses_by_state ON uses (state, mutation_id);
     "],
 };
+
+const PAGE_SIZE: u64 = 16 << 10;
 
 /// A pending write or an unacknowledged rejection names the file.
 const IS_PINNED: &str = "EXISTS (SELECT 1 FROM uses WHERE uses.hash = files.hash AND uses.state IN ('pending', 'reported'))";
@@ -74,7 +80,9 @@ define_states! {
         /// A node has confirmed it, and the write that names it can still be replayed.
         Uploaded = "uploaded",
         Downloaded = "downloaded",
-        /// The only copy does not match its hash.
+        /// The server has it, and it was added here since. A form may need it, so it is not evicted.
+        AddedAgain = "added_again",
+        /// The only copy does not match its hash, or the server has lost a file that was evicted.
         Damaged = "damaged",
     }
 }
@@ -103,6 +111,7 @@ pub(crate) type FileId = i64;
 /// Only the methods that say so are durable when they return.
 pub(crate) struct AttachmentStore {
     connection: Connection,
+    reserve: RefCell<Option<Reserve>>,
 }
 
 impl AttachmentStore {
@@ -118,19 +127,85 @@ impl AttachmentStore {
 
     pub fn create(path: &Path) -> Result<Self, Error> {
         let connection = open_connection(path)?;
-        connection.execute_batch("PRAGMA page_size = 16384; PRAGMA auto_vacuum = FULL")?;
+        Self::set_page_format(&connection)?;
         Self::prepare(connection)
     }
 
-    fn prepare(mut connection: Connection) -> Result<Self, Error> {
-        prepare_file(&mut connection, &FORMAT)?;
-        super::wal::truncate_wal_at_limit(&mut connection)?;
-        connection.pragma_update(None, "synchronous", "NORMAL")?;
-        Ok(Self { connection })
+    fn set_page_format(connection: &Connection) -> Result<(), Error> {
+        let sql = format!("PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = FULL");
+        Ok(connection.execute_batch(&sql)?)
     }
 
-    fn execute(&self, sql: &str, values: impl Params) -> Result<usize, Error> {
+    fn prepare(mut connection: Connection) -> Result<Self, Error> {
+        Self::prepare_tables(&mut connection)?;
+        Ok(Self { connection, reserve: None.into() })
+    }
+
+    fn prepare_tables(connection: &mut Connection) -> Result<(), Error> {
+        prepare_file(connection, &FORMAT)?;
+        truncate_wal_of_page_size::<PAGE_SIZE>(connection)?;
+        Ok(connection.pragma_update(None, "synchronous", "NORMAL")?)
+    }
+
+    pub fn with_reserve(self, reserve: Reserve) -> Self {
+        Self { reserve: Some(reserve).into(), ..self }
+    }
+
+    /// Deletes every file of a damaged database, and keeps the writes' records. Fails unless the table
+    /// or its index shows that the server has each file.
+    pub fn reset_cache(&mut self) -> Result<(), Error> {
+        let count_only_copies = |access_path| {
+            let sql =
+                format!("SELECT count(*) FROM files {access_path} WHERE state IN ('local', 'due')");
+            self.query_rows::<(u64,)>(&sql, [])
+        };
+        let counts = count_only_copies("NOT INDEXED")
+            .or_else(|_| count_only_copies("INDEXED BY files_by_state"))?;
+        if let [(count @ 1..,)] = counts[..] {
+            return Err(Error::from_corruption(format!(
+                "the cached attachments cannot be erased, because their damaged file has {count} unsent ones"
+            )));
+        }
+        let uses: Vec<(MutationId, Vec<u8>, String, Vec<u8>)> =
+            self.query_rows("SELECT * FROM uses", [])?;
+        self.run_with_reserve(|| reset_file(&self.connection))?;
+        Self::set_page_format(&self.connection)?;
+        Self::prepare_tables(&mut self.connection)?;
+        self.run_durable_transaction(|| {
+            let sql = "INSERT INTO uses VALUES (?, ?, ?, ?)";
+            uses.into_iter().try_for_each(|row| self.execute_statement(sql, row).map(drop))
+        })
+    }
+
+    /// Repeats `run` in the space of the reserve if the disk is full. `run` is a whole transaction.
+    fn run_with_reserve<T>(&self, run: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        let result = run();
+        let mut reserve = self.reserve.borrow_mut();
+        let (Err(Error::StoreFull), Some(reserve)) = (&result, &mut *reserve) else {
+            return result;
+        };
+        reserve.lend_blocks()?;
+        let _ = truncate_wal(&self.connection);
+        let result = run();
+        let _ = truncate_wal(&self.connection);
+        // `execute_insertion` restores what does not fit.
+        let _ = reserve.restore_blocks();
+        result
+    }
+
+    fn execute_statement(&self, sql: &str, values: impl Params) -> Result<usize, Error> {
         Ok(self.connection.prepare_cached(sql)?.execute(values)?)
+    }
+
+    fn execute(&self, sql: &str, values: impl Params + Copy) -> Result<usize, Error> {
+        let run = || self.execute_statement(sql, values);
+        if self.connection.is_autocommit() { self.run_with_reserve(run) } else { run() }
+    }
+
+    fn execute_insertion(&self, sql: &str, values: impl Params) -> Result<usize, Error> {
+        self.reserve.borrow_mut().as_mut().map_or(Ok(()), Reserve::restore_blocks)?;
+        // A failed statement leaves its pages in the WAL, where they take the space of later writes.
+        self.execute_statement(sql, values).inspect_err(|_| _ = self.truncate_log())
     }
 
     fn query_rows<T>(&self, sql: &str, values: impl Params) -> Result<Vec<T>, Error>
@@ -171,7 +246,7 @@ impl AttachmentStore {
 
     /// Returns whether that has freed space.
     pub fn truncate_log(&self) -> Result<bool, Error> {
-        truncate_wal(&self.connection)
+        self.run_with_reserve(|| truncate_wal(&self.connection))
     }
 
     pub fn find_file(&self, hash: AttachmentHash) -> Result<Option<FileRecord>, Error> {
@@ -192,7 +267,7 @@ impl AttachmentStore {
     ) -> Result<FileId, Error> {
         let state = if hash.is_some() { FileState::Partial } else { FileState::Draft };
         let sql = "INSERT INTO files (hash, size, state, used_at_ms) VALUES (?, ?, ?, ?)";
-        self.execute(sql, (hash.map(|hash| hash.0), size, state.get_name(), now_ms))?;
+        self.execute_insertion(sql, (hash.map(|hash| hash.0), size, state.get_name(), now_ms))?;
         Ok(self.connection.last_insert_rowid())
     }
 
@@ -200,12 +275,15 @@ impl AttachmentStore {
     pub fn finish_draft(&self, id: FileId, hash: AttachmentHash, size: u64) -> Result<(), Error> {
         self.run_durable_transaction(|| {
             let earlier = self.find_file(hash)?;
-            let is_due = match earlier.map(|file| file.state) {
-                Some(FileState::Damaged) => self.has_use(hash, UseState::Accepted)?,
-                state => state == Some(FileState::Due),
+            let state = match earlier.map(|file| file.state) {
+                Some(FileState::Uploaded | FileState::Downloaded | FileState::AddedAgain) => {
+                    FileState::AddedAgain
+                }
+                Some(FileState::Due) => FileState::Due,
+                _ if self.has_use(hash, UseState::Accepted)? => FileState::Due,
+                _ => FileState::Local,
             };
             earlier.iter().try_for_each(|file| self.delete_file(file.id))?;
-            let state = if is_due { FileState::Due } else { FileState::Local };
             let sql = "UPDATE files SET hash = ?, size = ?, state = ? WHERE id = ?";
             self.execute(sql, (hash.0, size, state.get_name(), id)).map(drop)
         })
@@ -243,7 +321,7 @@ impl AttachmentStore {
 
     pub fn save_chunk(&self, id: FileId, index: u32, bytes: &[u8]) -> Result<(), Error> {
         let sql = "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?)";
-        self.execute(sql, (id, index, hash_chunk(index, bytes), bytes)).map(drop)
+        self.execute_insertion(sql, (id, index, hash_chunk(index, bytes), bytes)).map(drop)
     }
 
     /// Fails with `StoreCorrupt` unless the chunk has the bytes that were saved.
@@ -286,6 +364,27 @@ impl AttachmentStore {
         self.query_hashes(sql, (state.get_name(), i64::try_from(count).unwrap_or(-1)))
     }
 
+    /// The files that a node has confirmed, that a write which can still be replayed names, and that
+    /// the device has deleted since. Only a device that had a file has its content as the proof.
+    pub fn list_released_files(&self) -> Result<Vec<AttachmentHash>, Error> {
+        let sql = "SELECT hash, proofs FROM uses WHERE state IN ('accepted', 'pending')
+            AND NOT EXISTS (SELECT 1 FROM files WHERE files.hash = uses.hash) ORDER BY hash";
+        let rows = self.query_rows::<([u8; 32], Vec<u8>)>(sql, [])?;
+        let has_content =
+            |bytes: &[u8]| matches!(decode_proofs(bytes)[..], [AttachmentProof::Content(_)]);
+        let mut hashes = Vec::from_iter(
+            rows.iter().filter(|row| has_content(&row.1)).map(|row| AttachmentHash(row.0)),
+        );
+        hashes.dedup();
+        Ok(hashes)
+    }
+
+    /// Records that neither the device nor the server has the file.
+    pub fn save_lost_file(&self, hash: AttachmentHash, now_ms: u64) -> Result<(), Error> {
+        let sql = "INSERT INTO files (hash, size, state, used_at_ms) VALUES (?, 0, 'damaged', ?)";
+        self.execute(sql, (hash.0, now_ms)).map(drop)
+    }
+
     /// The count and the size of the files that a write names, and that no node has confirmed.
     pub fn measure_unsent_files(&self) -> Result<(u64, u64), Error> {
         let sql = format!("SELECT count(*), coalesce(sum(size), 0) FROM files WHERE {IS_UNSENT}");
@@ -308,10 +407,18 @@ impl AttachmentStore {
         self.query_hashes(&sql, [])
     }
 
+    /// The files that the server has and that no write needs.
+    pub fn list_erasable_files(&self) -> Result<Vec<AttachmentHash>, Error> {
+        let sql = format!(
+            "SELECT hash FROM files WHERE ({IS_CACHED} OR state = 'added_again') AND NOT {IS_PINNED}"
+        );
+        self.query_hashes(&sql, [])
+    }
+
     /// Deletes the files that were added and that nothing has needed since `before_ms`. One that is
     /// newly unneeded has been so since `start_ms`.
     pub fn delete_orphans(&self, start_ms: u64, before_ms: u64) -> Result<(), Error> {
-        let is_orphan = format!("state IN ('local', 'damaged') AND NOT {IS_PINNED}");
+        let is_orphan = format!("state IN ('local', 'added_again', 'damaged') AND NOT {IS_PINNED}");
         let sql = format!(
             "UPDATE files SET orphaned_at_ms = CASE WHEN orphaned_at_ms IS NULL THEN ? END
              WHERE ({is_orphan}) = (orphaned_at_ms IS NULL)"
@@ -336,8 +443,11 @@ impl AttachmentStore {
                 let mut bytes = Vec::new();
                 append_item(proofs, &mut bytes);
                 self.execute("UPDATE files SET orphaned_at_ms = NULL WHERE hash = ?", [hash.0])?;
-                self.execute("INSERT INTO uses VALUES (?, ?, 'pending', ?)", (id, hash.0, bytes))
-                    .map(drop)
+                self.execute_statement(
+                    "INSERT INTO uses VALUES (?, ?, 'pending', ?)",
+                    (id, hash.0, bytes),
+                )
+                .map(drop)
             })
         })
     }
@@ -346,10 +456,11 @@ impl AttachmentStore {
         self.execute("DELETE FROM uses WHERE mutation_id > ?", [id]).map(drop)
     }
 
-    /// Forgets the writes up to `id` that pin no file.
+    /// Forgets the writes up to `id` that pin no file, and whose files need no upload.
     pub fn expire_uses(&self, id: MutationId) -> Result<(), Error> {
         self.execute(
-            "DELETE FROM uses WHERE state IN ('accepted', 'acknowledged') AND mutation_id <= ?",
+            "DELETE FROM uses WHERE mutation_id <= ? AND (state = 'acknowledged' OR state = 'accepted' AND NOT EXISTS (
+                SELECT 1 FROM files WHERE files.hash = uses.hash AND files.state IN ('due', 'damaged')))",
             [id],
         )?;
         let sql = "UPDATE files SET state = 'downloaded'
@@ -370,8 +481,7 @@ impl AttachmentStore {
     ) -> Result<Vec<AttachmentProof>, Error> {
         let sql = "SELECT proofs FROM uses WHERE mutation_id BETWEEN ? AND ?";
         let rows = self.query_rows::<(Vec<u8>,)>(sql, [first_id, last_id])?;
-        let proofs = rows.iter().filter_map(|(bytes,)| postcard::from_bytes::<Vec<_>>(bytes).ok());
-        Ok(proofs.flatten().collect())
+        Ok(rows.iter().flat_map(|(bytes,)| decode_proofs(bytes)).collect())
     }
 
     /// The writes whose state may have changed, now that those up to `verified_id` have their verdicts.
@@ -394,15 +504,23 @@ impl AttachmentStore {
         id: MutationId,
         state: UseState,
     ) -> Result<Vec<AttachmentHash>, Error> {
-        self.run_transaction(|| {
+        let update_states = || {
             if state == UseState::Accepted {
-                let sql = "UPDATE files SET state = 'due' WHERE +state IN ('local', 'uploaded', 'downloaded')
+                let sql = "UPDATE files SET state = 'due' WHERE +state IN ('local', 'uploaded', 'downloaded', 'added_again')
                     AND hash IN (SELECT hash FROM uses WHERE mutation_id = ?)";
                 self.execute(sql, [id])?;
             }
-            self.query_hashes("UPDATE uses SET state = ? WHERE mutation_id = ? RETURNING hash", (state.get_name(), id))
-        })
+            self.query_hashes(
+                "UPDATE uses SET state = ? WHERE mutation_id = ? RETURNING hash",
+                (state.get_name(), id),
+            )
+        };
+        self.run_with_reserve(|| self.run_transaction(update_states))
     }
+}
+
+fn decode_proofs(bytes: &[u8]) -> Vec<AttachmentProof> {
+    postcard::from_bytes(bytes).unwrap_or_default()
 }
 
 impl Queue {

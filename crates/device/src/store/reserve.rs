@@ -29,12 +29,15 @@ pub(crate) struct Reserve {
     is_full: bool,
     /// The file has at most this many blocks.
     block_count_bound: u64,
+    /// The blocks that [`Self::lend_blocks`] has deleted, and that are not back yet.
+    lent_count: u64,
 }
 
 impl Reserve {
     pub fn new(path: PathBuf, size: u64) -> Self {
         let block_count_max = size.div_ceil(BLOCK_SIZE);
-        Self { path, block_count_max, is_full: block_count_max == 0, block_count_bound: u64::MAX }
+        let is_full = block_count_max == 0;
+        Self { path, block_count_max, is_full, block_count_bound: u64::MAX, lent_count: 0 }
     }
 
     pub fn is_full(&self) -> bool {
@@ -86,6 +89,23 @@ impl Reserve {
 
     pub fn release_all(&mut self) -> Result<bool, Error> {
         self.release_blocks("DELETE FROM blocks", [])
+    }
+
+    /// Frees every block until [`Self::restore_blocks`], which leaves the file as large as it was.
+    /// So another `Reserve` of the same path stays valid.
+    pub fn lend_blocks(&mut self) -> Result<(), Error> {
+        if self.block_count_max > 0 {
+            self.is_full = false;
+            self.lent_count += self.execute("DELETE FROM blocks", [])? as u64;
+        }
+        Ok(())
+    }
+
+    pub fn restore_blocks(&mut self) -> Result<(), Error> {
+        while self.lent_count > 0 {
+            self.lent_count = if self.add_block()? { self.lent_count - 1 } else { 0 };
+        }
+        Ok(())
     }
 
     fn release_blocks(&mut self, sql: &str, values: impl rusqlite::Params) -> Result<bool, Error> {

@@ -32,8 +32,15 @@ pub(super) fn truncate_wal(connection: &rusqlite::Connection) -> Result<bool, Er
 /// Replaces the automatic checkpoint, which leaves the copied frames in the WAL. After damage to one
 /// of them, a recovery would put the earlier ones over the newer pages of the file.
 pub(super) fn truncate_wal_at_limit(connection: &mut rusqlite::Connection) -> Result<(), Error> {
+    truncate_wal_of_page_size::<PAGE_SIZE>(connection)
+}
+
+/// [`truncate_wal_at_limit`] for a file whose pages have `SIZE` bytes.
+pub(super) fn truncate_wal_of_page_size<const SIZE: u64>(
+    connection: &mut rusqlite::Connection,
+) -> Result<(), Error> {
     Ok(connection.wal_hook(Some(|wal: &mut rusqlite::hooks::Wal, page_count| {
-        if page_count as u64 >= SHORT_WAL_SIZE / PAGE_SIZE {
+        if page_count as u64 >= SHORT_WAL_SIZE / SIZE {
             // The transaction has committed, and the next one repeats this.
             let _ = wal.checkpoint_v2(CheckpointMode::TRUNCATE);
         }

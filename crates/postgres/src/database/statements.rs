@@ -4,21 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio_postgres::Row;
-use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::types::{PgLsn, ToSql, Type};
 
 use super::Database;
-use crate::error::Error;
+use crate::error::{Error, run_with_timeout};
 use crate::pool::DatabaseSession;
 use crate::scheduler::{Class, Pool, Scheduler};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(4);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How [`Database::query`] runs a statement.
 #[derive(Clone, Copy, Debug)]
 pub struct PooledStatement {
     /// Whether a connected device's results are stale until it ends.
     pub is_foreground: bool,
-    /// Whether its commit waits for the disk and the standbys.
+    /// Whether it succeeds only when the disk and the standbys have its commit.
     pub is_durable: bool,
 }
 
@@ -51,9 +53,35 @@ impl Database {
             let result = session.get_client().query_typed(sql, parameters).await;
             // The cause may be a setting of this session, such as `default_transaction_read_only`.
             session.is_reusable = result.is_ok();
-            Ok(result?)
+            let (rows, mut commit) = (result?, None);
+            if statement.is_durable {
+                let sql = "SELECT pg_current_wal_flush_lsn()";
+                let lsn: PgLsn = session.get_client().query_typed_one(sql, &[]).await?.get(0);
+                commit = Some((session.epoch, lsn.into()));
+            }
+            Ok((rows, commit))
         };
         let pool = &self.inner.statement_pools.0[usize::from(statement.is_durable)];
-        pool.run_bounded(statement.is_foreground, operation).await
+        let (rows, commit) = pool.run_bounded(statement.is_foreground, operation).await?;
+        if let Some((epoch, lsn)) = commit {
+            let release = self.wait_for_release(epoch, lsn);
+            run_with_timeout("waiting for the standbys", RELEASE_TIMEOUT, release).await?;
+        }
+        Ok(rows)
+    }
+
+    /// A commit whose wait for the standbys is cancelled succeeds too. The change stream releases only
+    /// what they have flushed.
+    async fn wait_for_release(&self, epoch: u64, lsn: u64) -> Result<(), Error> {
+        self.request_heartbeat();
+        loop {
+            let released = self.get_released_history().get_position();
+            if released.epoch == epoch && released.lsn >= lsn {
+                return Ok(());
+            } else if self.get_epoch() != epoch {
+                return Err(Error::Interrupted("the database has another epoch".into()));
+            }
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 }

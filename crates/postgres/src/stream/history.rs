@@ -34,6 +34,13 @@ pub struct ReleasedHistory {
     branches: [[i64; 3]; 4],
 }
 
+impl ReleasedHistory {
+    /// The standbys have every commit up to it.
+    pub(crate) fn get_position(&self) -> Position {
+        self.position
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Mark {
     lsn: u64,

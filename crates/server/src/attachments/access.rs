@@ -1,148 +1,145 @@
-//! Who may download a file, and who may name its hash in a write.
+//! Whether a query returns a hash, which is the right to download its file and to name it in a write.
 
+use std::sync::Mutex;
+
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use muster_plan::AttachmentHash;
-use muster_postgres::{AttachmentSearch, Mutation};
+use muster_plan::{AttachmentHash, DefinitionId};
+use muster_postgres::AttachmentSearch;
 use muster_protocol::{
-    ATTACHMENT_QUERY_COUNT_MAX, AttachmentProof, ErrorCode, QueryReference, Subscription, WireError,
+    ATTACHMENT_QUERY_COUNT_MAX, ErrorCode, QueryReference, Subscription, SubscriptionId, WireError,
 };
 use muster_stream::{FetchError, SchedulingClass};
 
 use crate::connections::session::{Session, lock};
+use crate::definitions::Definitions;
 use crate::error::create_error;
 use crate::node::Node;
 
-/// It holds the proofs of more writes than a device has in flight.
-const PROOF_MEMORY_MAX: usize = 16 << 20;
-/// What a proof occupies beside the arguments of its query.
-const PROOF_OVERHEAD_SIZE: usize = 128;
-
-/// The evidence that one connection has sent for its writes.
+/// The queries of a connection's subscriptions. A device names at most some of them as its evidence,
+/// and none if its catalog is older than the column's declaration.
 #[derive(Default)]
-pub(super) struct Proofs {
-    proven: HashSet<AttachmentHash>,
-    /// They are run only when a write needs them.
-    queries: HashMap<AttachmentHash, Vec<QueryReference>>,
-    size: usize,
-}
+pub(super) struct SubscribedQueries(Mutex<HashMap<SubscriptionId, QueryReference>>);
 
-impl Proofs {
-    /// Forgetting a proof would reject a valid write, so at the limit the connection ends instead.
-    pub fn add_proof(&mut self, proof: AttachmentProof) -> Result<(), WireError> {
-        match proof {
-            AttachmentProof::Content(preimage) => {
-                self.size +=
-                    usize::from(self.proven.insert(preimage.get_hash())) * PROOF_OVERHEAD_SIZE
-            }
-            AttachmentProof::Query(hash, query) => {
-                let queries = self.queries.entry(hash).or_default();
-                if !queries.contains(&query) {
-                    self.size += PROOF_OVERHEAD_SIZE + query.arguments.len();
-                    queries.push(query);
-                }
-            }
+impl SubscribedQueries {
+    pub fn add_subscription(&self, session: &Session, subscription: &Subscription) {
+        let (open, mut queries) = (lock(&session.subscriptions), lock(&self.0));
+        if queries.len() > open.len() {
+            queries.retain(|id, _| open.contains_key(id));
         }
-        if self.size > PROOF_MEMORY_MAX {
-            let message =
-                format!("the connection's proofs of attachments exceed {PROOF_MEMORY_MAX} bytes");
-            return Err(create_error(ErrorCode::Unavailable, message));
-        }
-        Ok(())
+        // A slice would keep its whole frame.
+        let arguments = Bytes::copy_from_slice(&subscription.arguments);
+        queries.insert(
+            subscription.id,
+            QueryReference { definition: subscription.definition, arguments },
+        );
+    }
+
+    pub fn list_queries(&self, session: &Session) -> Vec<QueryReference> {
+        let (open, queries) = (lock(&session.subscriptions), lock(&self.0));
+        let queries = queries.iter().filter(|(id, _)| open.contains_key(id));
+        queries.map(|(_, query)| query.clone()).collect()
     }
 }
 
-/// Whether one of `queries` now returns `hash` from an attachment column, under the session's claims.
-pub(super) async fn is_hash_readable(
+pub(super) enum Access {
+    Granted,
+    Denied,
+    /// No query returns the hash, but one that the device has named cannot run. The text is for the device.
+    Unknown(String),
+}
+
+/// Runs `named_queries` and then `other_queries` under the session's claims, until one returns `hash`
+/// from an attachment column. An error is one of the node or of the database.
+pub(super) async fn check_access(
     node: &Node,
     session: &Session,
     hash: AttachmentHash,
-    queries: &[QueryReference],
-) -> Result<bool, WireError> {
+    named_queries: &[QueryReference],
+    other_queries: &[QueryReference],
+) -> Result<Access, WireError> {
     let (definitions, token) = (node.definitions.load_full(), session.token.load_full());
-    for QueryReference { definition, arguments } in queries.iter().cloned() {
+    let (mut result, mut tried) = (Ok(Access::Denied), HashSet::default());
+    for (index, query) in named_queries.iter().chain(other_queries).enumerate() {
+        // A broken query that has nothing to do with the hash must not make a write wait.
+        let may_be_source = index < named_queries.len() || named_queries.is_empty();
+        let Some(definition) = find_served_id(node, &definitions, query.definition) else {
+            continue;
+        };
+        let arguments = query.arguments.clone();
         let subscription =
             Subscription { id: 0, definition, arguments, digest: None, is_large_set: false };
-        let Ok(bound) = definitions.bind_subscription(&subscription, &node.config.auth, &token)
-        else {
-            continue;
-        };
-        let fields = bound.plan.list_attachment_fields(&definitions.attachment_columns);
-        if fields.is_empty() {
-            continue;
-        }
-        node.admission.subscription_rate.consume(&token.subject, 1)?;
-        let search = AttachmentSearch {
-            plan: bound.plan,
-            parameters: bound.parameters.into(),
-            fields,
-            hash,
-        };
-        let mut result =
-            node.database.find_attachment(&search, SchedulingClass::Single, &token.subject).await;
-        if let Err(FetchError::Preempted) = result {
-            result =
-                node.database.find_attachment(&search, SchedulingClass::Slow, &token.subject).await;
-        }
-        match result {
-            Ok(true) => return Ok(true),
-            // A query that fails returns no row.
-            Ok(false) | Err(FetchError::Query(_) | FetchError::Outdated | FetchError::TooLarge) => {
+        let failure = match definitions.bind_subscription(&subscription, &node.config.auth, &token)
+        {
+            Err(error) if error.code == ErrorCode::UnknownDefinition => error.message,
+            Err(_) => continue,
+            Ok(bound) => {
+                let fields = bound.plan.list_attachment_fields(&definitions.attachment_columns);
+                if fields.is_empty() || !tried.insert((definition, subscription.arguments)) {
+                    continue;
+                }
+                // A higher cost could exceed the subject's burst at every attempt.
+                if tried.len() <= ATTACHMENT_QUERY_COUNT_MAX {
+                    node.admission.subscription_rate.consume(&token.subject, 1)?;
+                }
+                let parameters = bound.parameters.into();
+                let search = AttachmentSearch { plan: bound.plan, parameters, fields, hash };
+                let find = |class| node.database.find_attachment(&search, class, &token.subject);
+                let found = match find(SchedulingClass::Single).await {
+                    Err(FetchError::Preempted) => find(SchedulingClass::Slow).await,
+                    found => found,
+                };
+                match found {
+                    Ok(true) => return Ok(Access::Granted),
+                    Ok(false) => continue,
+                    Err(FetchError::Query(_) | FetchError::Outdated | FetchError::TooLarge) => {
+                        format!("the query {} fails", search.plan.name)
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot check the access to an attachment");
+                        let message = format!(
+                            "the node cannot run the query {}, which checks the access to an attachment",
+                            search.plan.name
+                        );
+                        result = Err(create_error(ErrorCode::QueryFailed, message));
+                        continue;
+                    }
+                }
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot check the access to an attachment");
-                let message = "the node cannot check the access to an attachment";
-                return Err(create_error(ErrorCode::Overloaded, message));
-            }
+        };
+        if may_be_source && result.is_ok() {
+            result = Ok(Access::Unknown(failure));
         }
     }
-    Ok(false)
+    result
 }
 
-async fn is_hash_proven(
+/// The plan that serves the query `id` at present: its adaptation, or the newest version of a retired one.
+/// A device could name that plan itself. `None` if there is none.
+fn find_served_id(
     node: &Node,
-    session: &Session,
-    hash: AttachmentHash,
-) -> Result<bool, WireError> {
-    let proofs = &session.attachments.get_state().proofs;
-    if lock(proofs).proven.contains(&hash) {
-        return Ok(true);
+    definitions: &Definitions,
+    id: DefinitionId,
+) -> Option<DefinitionId> {
+    let (catalogs, adaptations) =
+        (node.database.watch_catalogs().borrow().clone(), &definitions.adaptations);
+    let find_plan = |(id, level)| {
+        let deployed_id = adaptations.get_deployed_id(id);
+        let mut plans = catalogs.iter().flat_map(|catalog| &catalog.queries);
+        Some((plans.find(|plan| plan.id == deployed_id)?, level))
+    };
+    let (mut plan, level) =
+        [(id, 0)].into_iter().chain(id.iter_extended_windows()).find_map(find_plan)?;
+    if definitions.is_retired(plan.id) {
+        let mut plans = catalogs.last()?.queries.iter();
+        plan =
+            plans.find(|newest| newest.name == plan.name && !definitions.is_retired(newest.id))?;
     }
-    let queries = lock(proofs).queries.get(&hash).cloned().unwrap_or_default();
-    for queries in queries.chunks(ATTACHMENT_QUERY_COUNT_MAX) {
-        if is_hash_readable(node, session, hash, queries).await? {
-            lock(proofs).proven.insert(hash);
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Turns each write that names a hash without the file's bytes or the right to read it into a
-/// rejection. Otherwise it could put the hash in a row of its own, and then download the file.
-pub(crate) async fn reject_unproven_writes(
-    node: &Node,
-    session: &Session,
-    mutations: &mut [Mutation],
-) -> Result<(), WireError> {
-    let definitions = node.definitions.load_full();
-    let columns = &definitions.attachment_columns;
-    for mutation in mutations.iter_mut().filter(|_| !columns.is_empty()) {
-        let Mutation::Run { plan, parameters } = mutation else { continue };
-        let named = plan.list_named_attachments(columns, parameters);
-        let mut refusal =
-            named.as_ref().err().map(|error| ("invalid_arguments", error.to_string()));
-        for hash in named.into_iter().flatten().map(|named| named.hash) {
-            if !Box::pin(is_hash_proven(node, session, hash)).await? {
-                let reason =
-                    format!("the device neither has the attachment {hash} nor may read it");
-                refusal = Some(("attachment_denied", reason));
-                break;
-            }
-        }
-        if let Some((code, reason)) = refusal {
-            let call = Some((plan.clone(), parameters.clone()));
-            *mutation = Mutation::Reject { code: code.to_owned(), reason, call };
-        }
-    }
-    Ok(())
+    let adapted = adaptations.iter_queries().find(|(deployed_id, _)| *deployed_id == plan.id);
+    let plan = adapted.map_or(plan, |(_, adapted)| adapted);
+    let extended = plan
+        .id
+        .iter_extended_windows()
+        .find(|(_, other)| *other == level && plan.extend_window(level).is_some());
+    Some(extended.map_or(plan.id, |(id, _)| id))
 }

@@ -1,5 +1,8 @@
 //! The files in one shard's database.
 
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use muster_plan::AttachmentHash;
 use muster_postgres::{Database, PooledStatement};
@@ -10,21 +13,50 @@ use tokio_postgres::types::Type;
 
 use super::storage::{Result, StorageError, UploadState};
 use crate::ServerError;
+use crate::connections::session::lock;
 use crate::control::{ControlConnection, Durability, Parameters};
 
 /// The others wait outside the connection, so their wait does not count toward its timeout.
 const PIPELINED_STATEMENT_COUNT_MAX: usize = 8;
+/// After a timeout, another shard gets one statement in this time, until it answers.
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) enum DatabaseStore {
     Own(Database, PooledStatement),
+    Other(OtherShard),
+}
+
+pub(super) struct OtherShard {
     /// It connects when a file is first missing from the node's own shard.
-    Other(ControlConnection, Semaphore),
+    connection: ControlConnection,
+    permits: Semaphore,
+    /// Until then statements fail at once. Otherwise they would fill the devices' windows.
+    probe_at: Mutex<Option<Instant>>,
+}
+
+impl OtherShard {
+    async fn query(&self, sql: &str, parameters: &Parameters<'_>) -> Result<Vec<Row>> {
+        let _permit = self.permits.acquire().await;
+        if let Some(probe_at) = &mut *lock(&self.probe_at) {
+            if Instant::now() < *probe_at {
+                return Err(StorageError::UnavailableShard);
+            }
+            *probe_at = Instant::now() + PROBE_INTERVAL;
+        }
+        let result = self.connection.query(sql, parameters).await;
+        let has_timed_out = matches!(result, Err(ServerError::DatabaseTimeout(_)));
+        *lock(&self.probe_at) = has_timed_out.then(|| Instant::now() + PROBE_INTERVAL);
+        Ok(result?)
+    }
 }
 
 impl DatabaseStore {
     pub fn from_url(url: &str) -> Self {
-        let connection = ControlConnection::new(url, Durability::Disposable);
-        Self::Other(connection, Semaphore::new(PIPELINED_STATEMENT_COUNT_MAX))
+        Self::Other(OtherShard {
+            connection: ControlConnection::new(url, Durability::Disposable),
+            permits: Semaphore::new(PIPELINED_STATEMENT_COUNT_MAX),
+            probe_at: None.into(),
+        })
     }
 
     pub async fn start_upload(
@@ -44,7 +76,8 @@ impl DatabaseStore {
     }
 
     pub async fn save_chunk(&self, hash: AttachmentHash, index: u32, bytes: &[u8]) -> Result<()> {
-        let sql = "INSERT INTO muster.attachment_chunks VALUES ($1, $2, $3) ON CONFLICT DO NOTHING";
+        let sql = "INSERT INTO muster.attachment_chunks AS own VALUES ($1, $2, $3)
+            ON CONFLICT (hash, index) DO UPDATE SET content = $3 WHERE own.content <> $3";
         let (hash, index) = (hash.to_string(), index.cast_signed());
         let parameters =
             [(&hash as _, Type::TEXT), (&index as _, Type::INT4), (&bytes as _, Type::BYTEA)];
@@ -105,10 +138,7 @@ impl DatabaseStore {
             Self::Own(database, statement) => {
                 database.query(*statement, sql, parameters).await.map_err(ServerError::from)?
             }
-            Self::Other(connection, permits) => {
-                let _permit = permits.acquire().await;
-                connection.query(sql, parameters).await?
-            }
+            Self::Other(shard) => shard.query(sql, parameters).await?,
         })
     }
 }

@@ -2,8 +2,11 @@
 
 mod access;
 mod database_store;
+mod named_hashes;
 mod object_store;
 mod orphans;
+mod proofs;
+mod shard_copies;
 mod storage;
 mod transfers;
 
@@ -11,11 +14,12 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use access::reject_unproven_writes;
 use governor::{DefaultKeyedRateLimiter, Quota};
 use muster_postgres::Database;
 use muster_protocol::ATTACHMENT_CHUNK_SIZE;
 pub(crate) use orphans::remove_orphans_periodically;
+pub(crate) use proofs::{WAIT_CODE, check_named_hashes};
+pub(crate) use shard_copies::copy_named_files;
 use tokio::sync::Semaphore;
 pub(crate) use transfers::{SessionAttachments, handle_request};
 

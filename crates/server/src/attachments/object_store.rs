@@ -14,7 +14,7 @@ use object_store::{Error, ObjectMeta, ObjectStoreExt};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
-use super::storage::{Result, StorageError, StoredFile, UploadState};
+use super::storage::{Result, StorageError, StoredFile};
 use crate::object_stores::open_object_store;
 use crate::{AttachmentConfig, ConfigError};
 
@@ -94,14 +94,12 @@ impl ObjectStore {
 }
 
 impl ObjectStore {
-    pub(super) async fn start_upload(
+    /// The first chunks of an unfinished upload, which never include the last.
+    pub(super) async fn count_saved_chunks(
         &self,
         hash: AttachmentHash,
         chunk_count: u32,
-    ) -> Result<UploadState> {
-        if !self.find_sizes(Area::Files, &[hash]).await?.is_empty() {
-            return Ok(UploadState::Stored);
-        }
+    ) -> Result<u32> {
         let mut saved_paths = Vec::new();
         if chunk_count > 1 {
             let objects = self.store.list(Some(&Area::Uploads.get_path(hash)));
@@ -109,7 +107,7 @@ impl ObjectStore {
                 run_with_timeout(objects.map_ok(|object| object.location).try_collect()).await?;
         }
         let is_saved = |index: &u32| saved_paths.contains(&get_chunk_path(hash, *index));
-        Ok(UploadState::Partial((0..chunk_count - 1).take_while(is_saved).count() as u32))
+        Ok((0..chunk_count - 1).take_while(is_saved).count() as u32)
     }
 
     pub(super) async fn save_chunk(
@@ -143,6 +141,10 @@ impl ObjectStore {
             return Err(error);
         }
         run_with_timeout(writer.shutdown()).await?;
+        // S3 can report a failure with the status 200.
+        if self.find_sizes(Area::Files, &[hash]).await? != [(hash, outline.size)] {
+            return Err(StorageError::MissingObject(hash));
+        }
         // The search for orphans deletes what this leaves.
         let _ = self
             .delete_objects(
@@ -209,13 +211,23 @@ impl ObjectStore {
         };
         let objects = match last_name {
             "" => self.store.list(Some(&prefix)),
-            _ => self.store.list_with_offset(Some(&prefix), &Path::from(last_name)),
+            _ => self
+                .store
+                .list_with_offset(Some(&prefix), &Path::parse(last_name).map_err(Error::from)?),
         };
         run_with_timeout(objects.take(count).map_ok(describe_object).try_collect()).await
     }
 
+    /// S3 can report a failure with the status 200, so it succeeds only if it then finds a new copy.
     pub(super) async fn copy_file(&self, hash: AttachmentHash, from: Area, to: Area) -> Result<()> {
-        run_with_timeout(self.store.copy(&from.get_path(hash), &to.get_path(hash))).await
+        let (source_path, target_path) = (from.get_path(hash), to.get_path(hash));
+        let source = run_with_timeout(self.store.head(&source_path)).await?;
+        run_with_timeout(self.store.copy(&source_path, &target_path)).await?;
+        let target = run_with_timeout(self.store.head(&target_path)).await?;
+        match target.size == source.size && target.last_modified >= source.last_modified {
+            true => Ok(()),
+            false => Err(StorageError::MissingObject(hash)),
+        }
     }
 
     pub(super) async fn delete_objects(&self, paths: Vec<Path>) -> Result<()> {

@@ -3,16 +3,16 @@
 //! A file is first marked, or moved to [`Area::Orphans`], where it stays readable. So a write that
 //! names it during the search, or a restore within the period, still finds it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
-use muster_plan::{AttachmentColumn, AttachmentHash, quote_identifier};
+use muster_plan::{AttachmentColumn, AttachmentHash};
 use muster_postgres::Client;
 
 use super::DAY;
-use super::object_store::{Area, ObjectStore};
+use super::named_hashes::{find_named_hashes, list_attachment_columns};
+use super::object_store::{Area, ListedObject, ObjectStore};
 use super::storage::{Result, iter_other_shards};
 use crate::ServerError;
 use crate::node::Node;
@@ -66,25 +66,11 @@ struct Shard {
 }
 
 impl Shard {
-    /// It has the columns of the newest catalog, and those of earlier ones that still exist.
     async fn open(client: Client) -> std::result::Result<Self, ServerError> {
         client.batch_execute(SETTINGS).await?;
-        let catalogs = muster_postgres::load_catalogs(&client).await?;
-        let newest = catalogs.last().map_or(&[][..], |catalog| &catalog.attachment_columns);
-        if newest.is_empty() {
-            return Err(ServerError::Operation(
-                "a shard's newest catalog has no attachment column".into(),
-            ));
-        }
-        let mut columns = Vec::new();
-        for column in BTreeSet::from_iter(
-            catalogs.iter().flat_map(|catalog| catalog.attachment_columns.clone()),
-        ) {
-            let sql =
-                "SELECT FROM pg_attribute WHERE attrelid = to_regclass($1) AND attname::text = $2";
-            let row = client.query_opt(sql, &[&column.table.to_sql(), &&*column.name]).await?;
-            columns.extend((row.is_some() || newest.contains(&column)).then_some(column));
-        }
+        let columns = list_attachment_columns(&client).await?.ok_or_else(|| {
+            ServerError::Operation("a shard's newest catalog has no attachment column".into())
+        })?;
         Ok(Self { client, columns })
     }
 }
@@ -145,8 +131,7 @@ impl Sweep<'_> {
         Ok(hashes.pop())
     }
 
-    /// Like [`Self::sweep_database`]. An orphan that is named again is copied and not moved, because
-    /// another shard's node may be moving the file the other way.
+    /// Like [`Self::sweep_database`].
     async fn sweep_objects(
         &mut self,
         objects: &ObjectStore,
@@ -158,24 +143,40 @@ impl Sweep<'_> {
             listed.iter().filter(|_| area != Area::Uploads).filter_map(|object| object.hash);
         let named =
             self.find_named_hashes(&Vec::from_iter(hashes.map(|hash| hash.to_string()))).await?;
-        let is_named = |hash: AttachmentHash| named.contains(&hash.to_string());
         for object in &listed {
             let Some(hash) = object.hash else { continue };
-            match area {
-                Area::Files if is_named(hash) => continue,
-                Area::Files => objects.copy_file(hash, Area::Files, Area::Orphans).await?,
-                Area::Orphans if is_named(hash) => {
-                    if objects.find_sizes(Area::Files, &[hash]).await?.is_empty() {
-                        objects.copy_file(hash, Area::Orphans, Area::Files).await?;
-                    }
-                    continue;
-                }
-                Area::Orphans | Area::Uploads if object.age < self.retention => continue,
-                Area::Orphans | Area::Uploads => {}
+            let is_named = named.contains(&hash.to_string());
+            // An object can fail for good, such as an archived one.
+            if let Err(error) = self.sweep_object(objects, area, (object, hash), is_named).await {
+                tracing::warn!(%error, %hash, "the search for orphaned attachments skips an object");
             }
-            objects.delete_objects(vec![object.path.clone()]).await?;
         }
-        Ok(listed.last().map(|object| object.path.to_string()))
+        // The name of a directory marker lacks its slash, so a listing after it has it again.
+        Ok(listed.get(BATCH_SIZE - 1).map(|object| object.path.to_string()))
+    }
+
+    /// An orphan that is named again is copied and not moved, because another shard's node may be
+    /// moving the file the other way.
+    async fn sweep_object(
+        &self,
+        objects: &ObjectStore,
+        area: Area,
+        (object, hash): (&ListedObject, AttachmentHash),
+        is_named: bool,
+    ) -> Result<()> {
+        match area {
+            Area::Files if is_named => return Ok(()),
+            Area::Files => objects.copy_file(hash, Area::Files, Area::Orphans).await?,
+            Area::Orphans if is_named => {
+                if objects.find_sizes(Area::Files, &[hash]).await?.is_empty() {
+                    objects.copy_file(hash, Area::Orphans, Area::Files).await?;
+                }
+                return Ok(());
+            }
+            Area::Orphans | Area::Uploads if object.age < self.retention => return Ok(()),
+            Area::Orphans | Area::Uploads => {}
+        }
+        objects.delete_objects(vec![object.path.clone()]).await
     }
 
     /// Fails unless every shard answers for every column.
@@ -195,15 +196,7 @@ impl Sweep<'_> {
             self.shards = shards;
         }
         for Shard { client, columns } in &self.shards {
-            for column in columns {
-                let (name, table) = (quote_identifier(&column.name), column.table.to_sql());
-                let sql = format!(
-                    "SELECT DISTINCT {name}::text FROM {table} WHERE {name} = ANY ($1::text[])"
-                );
-                named.extend(
-                    client.query(&sql, &[&hashes]).await?.iter().map(|row| row.get::<_, String>(0)),
-                );
-            }
+            named.extend(find_named_hashes(client, columns, hashes).await?);
         }
         Ok(named)
     }

@@ -23,6 +23,10 @@ pub(super) enum StorageError {
     Upload(#[from] std::io::Error),
     #[error("the object store did not answer within {0:?}")]
     Timeout(Duration),
+    #[error("another shard's database does not answer")]
+    UnavailableShard,
+    #[error("the object store has reported success, but has not stored {0}")]
+    MissingObject(AttachmentHash),
     #[error("a chunk of {0} is missing or damaged")]
     MissingChunk(AttachmentHash),
 }
@@ -86,16 +90,45 @@ impl Storage {
     }
 
     pub async fn start_upload(&self, outline: &Outline) -> Result<UploadState> {
-        let chunk_count = count_chunks(outline.size);
+        let (hash, chunk_count) = (outline.hash, count_chunks(outline.size));
         if let Some(objects) = &self.objects {
-            return objects.start_upload(outline.hash, chunk_count).await;
+            let is_stored = objects.find_sizes(Area::Files, &[hash]).await?
+                == [(hash, outline.size)]
+                && self
+                    .find_damaged_chunk(outline, Location::Objects(Area::Files))
+                    .await?
+                    .is_none();
+            return Ok(match is_stored {
+                true => UploadState::Stored,
+                false => UploadState::Partial(objects.count_saved_chunks(hash, chunk_count).await?),
+            });
         }
-        let state = self.databases[0].start_upload(outline.hash, chunk_count).await?;
+        let state = self.databases[0].start_upload(hash, chunk_count).await?;
         if let UploadState::Stored = state {
+            if let Some(index) = self.find_damaged_chunk(outline, Location::Database(0)).await? {
+                return Ok(UploadState::Partial(index));
+            }
             // The commit that completed the file may not have reached the standbys.
-            self.durable_database.confirm_file(outline.hash).await?;
+            self.durable_database.confirm_file(hash).await?;
         }
         Ok(state)
+    }
+
+    /// The first stored chunk that is not that of `outline`. A device may delete its copy only if there is none.
+    async fn find_damaged_chunk(
+        &self,
+        outline: &Outline,
+        location: Location,
+    ) -> Result<Option<u32>> {
+        let file = StoredFile { hash: outline.hash, size: outline.size, location };
+        for index in 0..count_chunks(outline.size) {
+            match self.read_chunk(file, index).await {
+                Ok(bytes) if outline.has_chunk(index, &bytes) => {}
+                Ok(_) | Err(StorageError::MissingChunk(_)) => return Ok(Some(index)),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 
     /// `outline` has verified the chunk. Returns whether it was the last one, so that the file is durable.

@@ -12,12 +12,13 @@ use muster_plan::AttachmentHash;
 use muster_protocol::{
     ATTACHMENT_CHECK_COUNT_MAX, ATTACHMENT_QUERY_COUNT_MAX, ATTACHMENT_REQUEST_COUNT_MAX,
     ATTACHMENT_UPLOAD_COUNT_MAX, AttachmentReply, AttachmentRequest, DownloadFailure, ErrorCode,
-    Outline, QueryReference, ServerMessage, WireError, count_chunks,
+    Outline, QueryReference, ServerMessage, Subscription, WireError, count_chunks,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::QUOTA_UNIT_SIZE;
-use super::access::{Proofs, is_hash_readable};
+use super::access::{Access, SubscribedQueries, check_access};
+use super::proofs::Proofs;
 use super::storage::{StorageError, StoredFile, UploadState};
 use crate::connections::session::{Session, lock};
 use crate::error::{create_delayed_error, create_error};
@@ -28,9 +29,12 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(10);
 /// The chunks that wait for one device's link, beside the one that is on it.
 const QUEUED_CHUNK_COUNT_MAX: usize = 2;
 
-/// It is empty until the connection uses attachments.
 #[derive(Default)]
-pub(crate) struct SessionAttachments(OnceLock<Box<State>>);
+pub(crate) struct SessionAttachments {
+    /// It is empty until the connection uses attachments.
+    state: OnceLock<Box<State>>,
+    pub(super) subscribed_queries: SubscribedQueries,
+}
 
 pub(super) struct State {
     pub proofs: Mutex<Proofs>,
@@ -44,7 +48,7 @@ pub(super) struct State {
 
 impl SessionAttachments {
     pub(super) fn get_state(&self) -> &State {
-        self.0.get_or_init(|| {
+        self.state.get_or_init(|| {
             Box::new(State {
                 proofs: Mutex::default(),
                 outlines: Mutex::default(),
@@ -55,9 +59,14 @@ impl SessionAttachments {
         })
     }
 
+    /// `session` has the subscription already.
+    pub fn add_subscription(&self, session: &Session, subscription: &Subscription) {
+        self.subscribed_queries.add_subscription(session, subscription);
+    }
+
     /// Ends the downloads that wait for the link. An upload's task finishes, so its work is kept.
     pub fn close(&self) {
-        self.0.get().inspect(|state| state.chunk_permits.close());
+        self.state.get().inspect(|state| state.chunk_permits.close());
     }
 }
 
@@ -271,10 +280,10 @@ impl Transfers<'_> {
             return Ok(*file);
         }
         let checked_at = Instant::now();
-        if !is_hash_readable(self.node, self.session, hash, queries)
-            .await
-            .map_err(DownloadFailure::Retry)?
-        {
+        let subscribed = self.session.attachments.subscribed_queries.list_queries(self.session);
+        let access = check_access(self.node, self.session, hash, queries, &subscribed).await;
+        // A query that fails returns no row.
+        if !matches!(access.map_err(DownloadFailure::Retry)?, Access::Granted) {
             return Err(DownloadFailure::Denied);
         }
         let files = self.node.attachments.storage.find_files(&[hash]).await;

@@ -347,6 +347,9 @@ impl Connection {
                 definitions.bind_subscription(&subscription, &self.node.config.auth, &token)
             };
             drop(open);
+            if result.is_ok() {
+                self.session.attachments.add_subscription(&self.session, &subscription);
+            }
             match result {
                 // It would show the result as if no pending write could change it.
                 Ok(bound)

@@ -188,3 +188,19 @@ fn a_store_of_the_last_release_keeps_its_writes_and_takes_attachments() {
     );
     device.assert_content(&file);
 }
+
+#[test]
+fn a_cached_file_that_is_added_again_is_not_evicted_before_a_write_names_it() {
+    let cluster = start_cluster(1);
+    let mut options = cluster.get_device_options(1);
+    options.extra_arguments = vec!["--attachment-cache-mb=1".into()];
+    let mut device = start_device(options);
+    let [picked, large] =
+        [(1, 300_000), (2, 2 << 20)].map(|(seed, size)| TestFile::create(&cluster, seed, size));
+    device.add_photo(1, &picked, "First");
+    device.wait_for_state(&picked, "stored");
+    device.add_file(&picked);
+    device.add_photo(2, &large, "It exceeds the cache");
+    device.wait_for_state(&large, "absent");
+    device.assert_content(&picked);
+}

@@ -128,6 +128,15 @@ fn a_chunk_continues_across_resets_and_a_write_passes_it() {
 
 #[test]
 fn a_device_keeps_its_copy_until_a_standby_has_the_file() {
+    upload_without_standby(false);
+}
+
+#[test]
+fn a_cancelled_wait_for_the_standby_confirms_no_upload() {
+    upload_without_standby(true);
+}
+
+fn upload_without_standby(cancels_wait: bool) {
     let options = ClusterOptions {
         standby_count: 1,
         failover: Failover::Manual,
@@ -153,6 +162,12 @@ fn a_device_keeps_its_copy_until_a_standby_has_the_file() {
     device.wait_until("the upload waits for the standby", |_, status| {
         deployment.run_sql(sql) == "t" || status["connection"] != "connected"
     });
+    if cancels_wait {
+        deployment.run_sql(&sql.replace("count(*) > 0", "pg_cancel_backend(pid)"));
+        device.wait_until("the node has ended the connection", |_, status| {
+            status["connection"] != "connected"
+        });
+    }
     assert_eq!(device.get_attachment(&file)["state"], "uploading");
     database.restart(1 - primary).unwrap();
     device.wait_for_state(&file, "stored");
@@ -185,4 +200,24 @@ fn a_restore_that_loses_files_with_or_without_their_writes_gets_them_back() {
     cluster.wait_for_sql("SELECT count(*) FROM photos", "2");
     wait_until("both files are back", || files.iter().all(|file| file.is_in_database(&cluster)));
     assert_eq!(device.get_rejections(), [] as [Json; 0]);
+}
+
+#[test]
+fn a_restore_that_loses_an_evicted_file_is_reported_and_adding_it_again_repairs_that() {
+    let mut cluster = start_cluster(1);
+    let mut options = cluster.get_device_options(1);
+    options.extra_arguments = vec!["--attachment-cache-mb=0".into()];
+    let mut device = start_device(options);
+    let [kept, lost] = [1, 2].map(|seed| TestFile::create(&cluster, seed, 300_000));
+    device.add_photo(1, &kept, "The backup has it");
+    device.wait_for_state(&kept, "absent");
+    cluster.database.get_process().save_disk().unwrap();
+    device.add_photo(2, &lost, "The backup lacks it");
+    device.wait_for_state(&lost, "absent");
+    cluster.restore_database();
+    cluster.declare_restore();
+    device.wait_for_state(&lost, "damaged");
+    assert_eq!(device.get_attachment(&kept)["state"], "absent");
+    device.add_file(&lost);
+    wait_until("the file is back", || lost.is_in_database(&cluster));
 }

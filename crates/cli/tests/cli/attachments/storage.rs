@@ -133,3 +133,23 @@ fn a_subject_above_its_daily_quota_keeps_its_file_and_its_writes_continue() {
     device.wait_for_verdicts();
     assert_eq!(device.get_attachment(&file)["state"], "uploading");
 }
+
+#[test]
+fn a_write_of_a_device_that_has_the_file_repairs_the_damaged_copy_of_the_server() {
+    let cluster = start_cluster(1);
+    let file = TestFile::create(&cluster, 1, 3 * CHUNK_SIZE);
+    let mut device = start_device(cluster.get_device_options(1));
+    device.add_photo(1, &file, "First");
+    device.wait_for_state(&file, "stored");
+    let damages = [
+        "UPDATE muster.attachment_chunks SET content = set_bit(content, 0, 1 - get_bit(content, 0)) WHERE index = 1",
+        "DELETE FROM muster.attachment_chunks WHERE index = 2",
+    ];
+    for (id, sql) in (2..).zip(damages) {
+        cluster.run_sql(sql);
+        assert!(!file.is_in_database(&cluster));
+        device.mutate("add_photo", json!({"id": id, "hash": file.hash, "caption": "Again"}));
+        device.wait_for_uploads();
+        assert!(file.is_in_database(&cluster));
+    }
+}

@@ -200,6 +200,7 @@ pub async fn move_shard_key(
         copy_revocations(clients, target).await?;
         finish_assignment(options.urls, clients, key, target_index, generation).await?;
         guards::drop_guards(target, key, progress).await?;
+        copy_attachments(source, target, progress).await?;
         let sql = "WITH devices AS (DELETE FROM muster.moved_devices WHERE move_id = $1)
             UPDATE muster.key_moves SET state = 'finished', generation = $2 WHERE id = $1";
         source.execute(sql, &[&unfinished_move.id, &generation]).await?;
@@ -399,6 +400,7 @@ async fn copy_and_switch(
         Copier { source, target, layout, target_layout, move_id: key_move.id, position, progress };
     copier.copy_tables().await?;
     let row_count = copier.compare_tables().await?;
+    copy_attachments(source, target, progress).await?;
     progress("compared", &format!("{row_count} rows"));
     let switcher = connect_switcher(&options.urls[key_move.source_index], source).await?;
     loop {
@@ -421,6 +423,16 @@ async fn copy_and_switch(
         progress("waiting", "for a transaction that writes rows of the key");
         tokio::time::sleep(RETRY_DELAY).await;
     }
+}
+
+/// It runs before the switch, and again after it for the files that were uploaded meanwhile.
+async fn copy_attachments(
+    source: &Client,
+    target: &Client,
+    progress: Progress<'_>,
+) -> Result<(), ServerError> {
+    let report_count = |count| progress("copying", &format!("attachments: {count} files in all"));
+    crate::attachments::copy_named_files(source, target, report_count).await
 }
 
 /// A second session on the server of `source`. No timeout ends a session that waits to send rows, so the one that holds the
