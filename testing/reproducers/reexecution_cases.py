@@ -116,6 +116,18 @@ def pending_writes_patch_rows(cluster, has_trigger):
     require_promise(not any(result["is_awaiting_confirmation"] for result in device.last_results.values()), "a result still awaits confirmation")
 
 
+def pending_write_leaves_subtotals(cluster, has_trigger):
+    sql = f"SELECT id, title, count(*)::int AS total FROM tickets WHERE {OWN} AND id = 1 GROUP BY ROLLUP (id, title) ORDER BY id, title"
+    cluster.start(INT_SCHEMA, {"totals": sql}, MUTATIONS)
+    device = cluster.open_device("totals")
+    device.set_online(False)
+    if has_trigger:
+        device.run_mutation("rename_ticket", id=1, title="pump")
+    device.wait_until_idle()
+    titles = [row["title"] for row in device.get_rows("totals")]
+    require_promise(titles[1:] == [None, None], f"the subtotals have the titles {titles[1:]}")
+
+
 def each_write_shows_once(cluster, has_trigger):
     """Another session keeps changing the result, so that it is outdated when it arrives."""
     cluster.start(INT_SCHEMA, QUERIES, MUTATIONS)
@@ -299,4 +311,4 @@ def explanation_names_the_kind(cluster, has_trigger):
 run_cases(leaking_queries_are_refused, pending_writes_patch_rows, each_write_shows_once, exhausted_budget_makes_results_stale,
           changed_view_fails_its_query, changed_function_fails_its_query, undeclared_table_fails_its_query, released_device_gets_an_error,
           released_node_gives_an_error, results_survive_restarts, result_follows_claims_and_policies, migration_check_names_the_query,
-          limit_reports_more_rows, explanation_names_the_kind)
+          limit_reports_more_rows, explanation_names_the_kind, pending_write_leaves_subtotals)
