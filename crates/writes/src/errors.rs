@@ -1,8 +1,8 @@
 //! Whether an error is a verdict on its write or a condition of the database, and what the device may be told.
 //!
 //! Only an error's SQLSTATE and its structured fields decide, which no `lc_messages` changes. Where they
-//! leave both possible, the database observes the cause. In doubt the write waits: an operator or the
-//! user can still end a wait, and nobody can undo a rejection.
+//! leave both possible, the database observes the cause. An error of the data or of a constraint rejects the
+//! write unless a condition of the database is proven, and any other waits unless its arguments are.
 
 use serde::Serialize;
 
@@ -26,6 +26,8 @@ const VALUE_PARSER_FILES: [&str; 9] = [
     "tsvector_parser.c",
     "xml.c",
 ];
+/// Those that report a row or an index entry as too large.
+const ROW_SIZE_FILES: [&str; 3] = ["hio.c", "indextuple.c", "to_tsany.c"];
 /// Those that report such errors for the code of a function.
 const INTERPRETER_FILES: [&str; 4] = ["functions.c", "pl_exec.c", "plancache.c", "spi.c"];
 /// PostgreSQL's functions that report an unknown time zone or role, or another bad value of a setting.
@@ -67,6 +69,8 @@ pub enum CauseTest {
     Values,
     /// The error is about a part of an argument, which names nothing that has vanished since the deployment.
     Name,
+    /// The invalid enum label is none that has vanished since the deployment.
+    Label,
     /// Like `Name`, or the write succeeds with a trivial value in an argument's place.
     Argument,
 }
@@ -101,8 +105,8 @@ impl DatabaseError<'_> {
         use CauseTest::*;
         let is_in_files = |files: &[&str]| !self.has_position && files.contains(&self.file);
         match self.sqlstate {
-            // An index names itself when a row is too large for it.
-            "54000" if !self.constraint.is_empty() => Always,
+            // An index names itself when a row is too large for it, unless it exceeds a page.
+            "54000" if !self.constraint.is_empty() || is_in_files(&ROW_SIZE_FILES) => Always,
             // These are also the codes of a broken function, a damaged table, and exhausted transaction ids.
             "54000" | "54001" | "XX000" if !self.is_raised() => Argument,
             _ if self.has_prefix(&TRANSIENT_PREFIXES) => Never,
@@ -114,7 +118,8 @@ impl DatabaseError<'_> {
             // A sequence is exhausted.
             "2200H" => Never,
             "22023" if LOOKUP_ROUTINES.contains(&self.routine) => Name,
-            "22P02" if self.routine == "enum_in" => Name,
+            "22P02" if self.routine == "enum_in" && self.has_position => Name,
+            "22P02" if self.routine == "enum_in" => Label,
             _ if self.has_prefix(&["22", "23"]) => Values,
             "0A000" | "42601" if is_in_files(&VALUE_PARSER_FILES) => Always,
             "42602" | "42622" if !self.has_position => Always,

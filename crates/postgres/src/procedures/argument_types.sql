@@ -125,12 +125,17 @@ BEGIN
     RETURN previous_role;
 END $$;
 
--- For each column of the JSON array `written_rows`, its sorted values under the name `prefix column`.
+CREATE OR REPLACE FUNCTION muster.sort_rows(written_rows jsonb, omitted_columns text[]) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN (SELECT jsonb_agg(own - omitted_columns ORDER BY own - omitted_columns) FROM jsonb_array_elements(written_rows) AS own);
+
+-- For each column of the JSON array `written_rows`, its sorted values under the name `prefix column`. Those do not show
+-- which values share a row, so several rows are also given whole, as `rows prefix`.
 CREATE OR REPLACE FUNCTION muster.group_by_column(prefix text, written_rows jsonb) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
     RETURN (SELECT coalesce(jsonb_object_agg(prefix || ' ' || key, column_values), '{}') FROM (
         SELECT key, jsonb_agg(field.value ORDER BY field.value) AS column_values
-        FROM jsonb_array_elements(written_rows) AS written_row, jsonb_each(written_row) AS field GROUP BY key) AS columns);
+        FROM jsonb_array_elements(written_rows) AS written_row, jsonb_each(written_row) AS field GROUP BY key) AS columns)
+        || CASE WHEN written_rows -> 1 IS NULL THEN '{}' ELSE jsonb_build_object('rows ' || prefix, muster.sort_rows(written_rows, '{}')) END;
 END $$;
 
 -- Has the result of muster.run_mutation. With `records_effects`, it leaves a JSON object in the

@@ -36,6 +36,8 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- Runs the mutation. Returns the values that its statements have written, as `statement NUMBER COLUMN`, or NULL if one finds no row.
+-- If a statement's row is not at its key, which a trigger or a type modifier can change, its `row count` is 0, so that
+-- muster.add_indirect_effect searches for it.
 CREATE OR REPLACE FUNCTION muster.read_direct_effect(mutation_id bigint, arguments text[], keys jsonb DEFAULT NULL) RETURNS jsonb
 LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
@@ -47,6 +49,7 @@ DECLARE
     statement jsonb;
     target_key jsonb;
     content jsonb;
+    is_written boolean;
     effect jsonb;
 BEGIN
     IF (CASE WHEN is_dynamic THEN muster.run_mutation_dynamically(mutation_id, arguments, true, NULL)
@@ -62,8 +65,12 @@ BEGIN
         effect := jsonb_build_object('row count ' || number, 1) || effect;
         target_key := coalesce(keys -> (number - 1), muster.create_key(statement, arguments));
         CONTINUE WHEN target_key = '{}';
-        EXECUTE format('SELECT jsonb_agg(target.*) FROM %s AS target WHERE %s', (statement ->> 'table')::regclass, muster.format_condition(target_key))
-        INTO content;
+        EXECUTE format('SELECT jsonb_agg(target.*), bool_or(age(target.xmin) <= 0) FROM %s AS target WHERE %s',
+                       (statement ->> 'table')::regclass, muster.format_condition(target_key))
+        INTO content, is_written;
+        IF is_written IS NOT TRUE AND statement ->> 'action' <> 'Delete' THEN
+            effect := effect || jsonb_build_object('row count ' || number, 0);
+        END IF;
         effect := muster.group_by_column('statement ' || number, content) || effect;
     END LOOP;
     RETURN effect;
@@ -140,11 +147,16 @@ CREATE OR REPLACE FUNCTION muster.run_claims_trial(
 LANGUAGE plpgsql SET extra_float_digits = 1 AS $$
 DECLARE
     statements jsonb := (SELECT own.statements FROM muster.find_mutation(mutation_id) AS own);
-    table_ids oid[] := CASE WHEN claims IS NOT NULL THEN muster.read_table_ids() END;
-    old_counts jsonb := CASE WHEN claims IS NOT NULL THEN muster.count_session_changes(table_ids) END;
+    table_ids oid[] := CASE WHEN claims IS NOT NULL THEN muster.read_table_ids() ELSE ARRAY(
+        SELECT DISTINCT coalesce(relid, root_id)::oid FROM jsonb_array_elements(statements) AS own
+        JOIN to_regclass(own ->> 'table') AS root_id ON root_id IS NOT NULL LEFT JOIN pg_partition_tree(root_id) ON true) END;
+    old_counts jsonb := muster.count_session_changes(table_ids);
 BEGIN
     IF claims IS NULL THEN
         effect := muster.read_direct_effect(mutation_id, arguments, keys);
+        IF effect @? '$.keyvalue() ? (@.key starts with "row count " && @.value == 0)' THEN
+            effect := muster.add_indirect_effect(effect, statements, old_counts, table_ids) - 'removed_counts';
+        END IF;
     ELSE
         PERFORM muster.set_claims(current_setting('request.jwt.claims', true), true);
         PERFORM muster.set_claims(claims, false);
@@ -163,11 +175,10 @@ WHEN OTHERS OR assert_failure THEN
 END $$;
 
 -- Whether each of the three `texts` is PostgreSQL's output for a value of `type_name`, and the second lies between the others.
--- A uuid has no such order.
 CREATE OR REPLACE FUNCTION muster.are_successive_values(texts text[], type_name text, OUT is_successive boolean) LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    EXECUTE format('SELECT bool_and(own IN (own::%1$s::text, to_jsonb(own::%1$s) #>> ''{}'')) AND ($2 OR $1[2]::%1$s BETWEEN $1[1]::%1$s AND $1[3]::%1$s)
-                    FROM unnest($1) AS own', type_name) INTO is_successive USING texts, type_name = 'uuid';
+    EXECUTE format('SELECT bool_and(own IN (own::%1$s::text, to_jsonb(own::%1$s) #>> ''{}'')) AND $1[2]::%1$s BETWEEN $1[1]::%1$s AND $1[3]::%1$s
+                    FROM unnest($1) AS own', type_name) INTO is_successive USING texts;
 EXCEPTION WHEN data_exception THEN
     is_successive := false;
 END $$;
@@ -195,7 +206,9 @@ BEGIN
         ELSE EXISTS (
                 SELECT FROM jsonb_object_keys(drawn_values[2]) AS id, unnest('{1, 3}'::integer[]) AS base
                 WHERE texts = ARRAY(SELECT replace(texts[base], drawn_values[base] ->> id, own ->> id) FROM unnest(drawn_values) AS own))
-            OR EXISTS (SELECT FROM unnest('{timestamptz, timestamp, uuid, time}'::text[]) AS name WHERE muster.are_successive_values(texts, name)) END;
+            -- The versions of RFC 9562 that come from a clock or from chance, and not from a name.
+            OR (SELECT bool_and(own ~ '^[0-9a-f]{8}-[0-9a-f]{4}-[1467][0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$') FROM unnest(texts) AS own)
+            OR EXISTS (SELECT FROM unnest('{timestamptz, timestamp, time}'::text[]) AS name WHERE muster.are_successive_values(texts, name)) END;
 END $$;
 
 -- The names of an effect whose values come from a default that cannot have a claim. With `may_read_claims`, that needs a
@@ -208,6 +221,15 @@ BEGIN
         WHERE NOT own -> 'assigned' ? attname AND (NOT may_read_claims OR adbin IS NOT NULL AND attgenerated = ''
             AND NOT muster.has_triggers(attrelid, muster.get_events(own)) AND NOT EXISTS (
                 SELECT FROM muster.list_called_functions(adbin::text) AS routine WHERE NOT muster.is_native(routine) OR proname = 'current_setting')));
+END $$;
+
+-- Whether two lists of rows under `prefix` are equal apart from the columns of `different_names`, which are judged by themselves.
+CREATE OR REPLACE FUNCTION muster.have_equal_rows(first_rows jsonb, second_rows jsonb, prefix text, different_names text[])
+RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    columns text[] := ARRAY(SELECT substr(name, length(prefix) + 2) FROM unnest(different_names) AS name WHERE name ^@ (prefix || ' '));
+BEGIN
+    RETURN muster.sort_rows(first_rows, columns) = muster.sort_rows(second_rows, columns);
 END $$;
 
 -- Compares the mutation's effect under the claims that `checks` records with that under the token's. The result is `same`,
@@ -223,6 +245,7 @@ DECLARE
     present record;
     later record;
     default_names text[];
+    different_names text[];
 BEGIN
     -- A mutation that can share its transaction reads no setting.
     IF recorded_claims IS NULL OR muster.get_cached_state(mutation_id) -> 'is_exclusive' = 'false' THEN
@@ -247,11 +270,13 @@ BEGIN
     END IF;
     later := muster.run_claims_trial(mutation_id, recorded_arguments, checks -> 'keys', recorded_claims);
     default_names := muster.list_plain_defaults(mutation.statements, claims IS NOT NULL);
+    different_names := muster.list_differences(earlier.effect, present.effect);
     RETURN CASE WHEN later.effect IS NOT NULL AND NOT EXISTS (
-        SELECT FROM unnest(muster.list_differences(earlier.effect, present.effect)) AS name
-        WHERE (name = ANY (default_names) AND earlier.effect -> name <> later.effect -> name OR muster.is_generated_difference(
-            earlier.effect -> name, present.effect -> name, later.effect -> name,
-            ARRAY[earlier.drawn_values, present.drawn_values, later.drawn_values])) IS NOT TRUE)
+        SELECT FROM unnest(different_names) AS name
+        WHERE CASE WHEN name ^@ 'rows ' THEN muster.have_equal_rows(earlier.effect -> name, present.effect -> name, substr(name, 6), different_names)
+            ELSE name = ANY (default_names) AND earlier.effect -> name <> later.effect -> name OR muster.is_generated_difference(
+                earlier.effect -> name, present.effect -> name, later.effect -> name,
+                ARRAY[earlier.drawn_values, present.drawn_values, later.drawn_values]) END IS NOT TRUE)
     THEN 'same' ELSE 'different' END;
 END $$;
 

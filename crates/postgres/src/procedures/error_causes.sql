@@ -50,12 +50,26 @@ BEGIN
     change_count := (SELECT coalesce(sum(written + deleted), 0) FROM muster.list_new_changes(old_counts));
 END $$;
 
--- Whether two further attempts fail with the same error for the same values.
-CREATE OR REPLACE FUNCTION muster.has_repeatable_error(mutation_id bigint, arguments text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+-- Whether a duplicate in `table_id` is that of a new value, as from a sequence that is behind, with a row that existed before.
+-- Its key then differs between attempts. So does that of two children of a new parent, but those fail at the same later row each time.
+CREATE OR REPLACE FUNCTION muster.has_repeated_new_value(mutation_id bigint, arguments text[], table_id oid) RETURNS boolean
+LANGUAGE plpgsql AS $$
 DECLARE
-    attempt record := muster.try_mutation(mutation_id, arguments);
+    attempt record;
+    details text[];
+    row_count bigint;
+    row_counts bigint[];
 BEGIN
-    RETURN attempt.state IS NOT NULL AND attempt = muster.try_mutation(mutation_id, arguments);
+    FOR index IN 1 .. 2 LOOP
+        row_count := pg_stat_get_xact_tuples_inserted(table_id);
+        attempt := muster.try_mutation(mutation_id, arguments);
+        IF attempt.state IS NULL THEN
+            RETURN true;
+        END IF;
+        details[index] := concat_ws(' ', attempt.state, attempt.message, attempt.detail);
+        row_counts[index] := pg_stat_get_xact_tuples_inserted(table_id) - row_count;
+    END LOOP;
+    RETURN details[1] <> details[2] AND (row_counts[1] < 2 OR row_counts[1] <> row_counts[2]);
 END $$;
 
 -- Whether the arguments cause the error with `state`: it recurs with them, and with trivial values in their place the mutation succeeds
@@ -67,23 +81,26 @@ DECLARE
     mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     failure record := muster.try_mutation(mutation_id, arguments);
     attempt record;
+    replaces_several boolean;
     substitute text;
     changed_arguments text[];
 BEGIN
-    FOR index IN 1 .. CASE WHEN failure.state = state THEN cardinality(mutation.parameter_names) ELSE 0 END LOOP
-        CONTINUE WHEN starts_with(mutation.parameter_names[index], 'auth_') OR replaces_only_nulls AND arguments[index] IS NOT NULL
-            OR jsonb_path_query_array(mutation.statements, '$[*] ? (@.action != "Insert").key.*') @> to_jsonb(index);
-        changed_arguments := arguments;
-        FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', '', NULL] LOOP
-            changed_arguments[index] := substitute;
-            attempt := muster.try_mutation(mutation_id, changed_arguments);
-            IF attempt.state IS NULL AND attempt.change_count >= greatest(failure.change_count, 1) THEN
-                RETURN true;
-            ELSIF attempt.state = state THEN
-                -- Several arguments may cause the error, so this one stays replaced.
-                arguments := changed_arguments;
-                EXIT;
-            END IF;
+    -- A trivial value in place of a harmless argument can cause another error, so each is first replaced alone.
+    FOREACH replaces_several IN ARRAY ARRAY[false, true] LOOP
+        FOR index IN 1 .. CASE WHEN failure.state = state THEN cardinality(mutation.parameter_names) ELSE 0 END LOOP
+            CONTINUE WHEN starts_with(mutation.parameter_names[index], 'auth_') OR replaces_only_nulls AND arguments[index] IS NOT NULL
+                OR jsonb_path_query_array(mutation.statements, '$[*] ? (@.action != "Insert").key.*') @> to_jsonb(index);
+            changed_arguments := arguments;
+            FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', '', NULL] LOOP
+                changed_arguments[index] := substitute;
+                attempt := muster.try_mutation(mutation_id, changed_arguments);
+                IF attempt.state IS NULL AND attempt.change_count >= greatest(failure.change_count, 1) THEN
+                    RETURN true;
+                ELSIF attempt.state = state AND replaces_several THEN
+                    arguments := changed_arguments;
+                    EXIT;
+                END IF;
+            END LOOP;
         END LOOP;
     END LOOP;
     RETURN false;
@@ -145,6 +162,16 @@ BEGIN
     RETURN NULL;
 EXCEPTION WHEN OTHERS THEN
     RETURN CASE WHEN SQLSTATE = state THEN SQLERRM END;
+END $$;
+
+-- Whether `message` is the error for an enum label that existed when the mutation was deployed.
+CREATE OR REPLACE FUNCTION muster.has_removed_label(message text, statements jsonb, schema_record jsonb) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_type AS t, jsonb_array_elements_text(jsonb_path_query_array(statements, '$[*].names.labels[*]') || coalesce(
+            schema_record -> 'labels' -> typname::text, jsonb_path_query_array(schema_record, '$.labels.*[*]'), '[]')) AS label
+        WHERE typtype = 'e' AND CASE WHEN strpos(message, label) > 0 THEN muster.provoke_input_error(label, t.oid, '22P02') = message END);
 END $$;
 
 -- Whether a type of an extension gives this error for an argument, or for a string in one.

@@ -28,7 +28,7 @@ RETURN CASE WHEN sqlstate = 'MU000' AND strpos(message, chr(31)) > 0
     'code', ('{no_row, many_rows, claims_changed, superseded, dependency_rejected}'::text[])[right(sqlstate, 1)::integer + 1],
     'reason', left(message, 1000), 'detail', CASE WHEN sqlstate <> 'MU000' THEN message END) END;
 
--- Whether the write has caused `failure`, by the `test` that the node's CauseTest describes. In doubt it has not.
+-- Whether the write has caused `failure`, by the `test` that the node's CauseTest describes.
 CREATE OR REPLACE FUNCTION muster.has_caused_failure(failure jsonb, test text, mutation_id bigint, arguments text[])
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -42,7 +42,9 @@ BEGIN
     END IF;
     SELECT deployed.statements, content, muster.get_cached_state(mutation_id) -> 'is_exclusive' INTO statements, schema_record, has_code
     FROM muster.find_mutation(mutation_id) AS deployed LEFT JOIN muster.schema_records ON hash = schema_hash;
-    IF test <> 'values' THEN
+    IF test = 'label' THEN
+        RETURN NOT muster.has_removed_label(failure ->> 'message', statements, schema_record);
+    ELSIF test <> 'values' THEN
         RETURN muster.has_unknown_name(mutation_id, arguments, state, statements, schema_record)
             OR state IN ('42601', 'XX000') AND muster.has_unreadable_argument(state, failure ->> 'message', arguments)
             OR test = 'argument' AND muster.has_failing_argument(mutation_id, arguments, state, false);

@@ -6,6 +6,26 @@ RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = column_name::name AND atthasdef)
     OR muster.list_needed_columns(schema_record, root_name) ? column_name;
 
+-- Whether the defaults of `column_names` satisfy the CHECK `constraint_name` of `table_id`, or without one, are not NULL.
+-- It evaluates no volatile default, which could use up a sequence.
+CREATE OR REPLACE FUNCTION muster.are_defaults_valid(table_id oid, column_names text[], constraint_name text, column_name text, OUT is_valid boolean)
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE (
+        SELECT CASE WHEN bool_or(attidentity <> '' OR EXISTS (
+            SELECT FROM muster.list_called_functions(concat(adbin, typdefaultbin)) WHERE provolatile = 'v')) THEN 'SELECT false'
+        ELSE format('SELECT (%s) IS NOT FALSE FROM (SELECT %s) AS defaults',
+            coalesce((SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE (conrelid, conname, contype) = (table_id, constraint_name::name, 'c')),
+                     quote_ident(column_name) || ' IS NOT NULL'),
+            string_agg(format('CAST(%s AS %s) AS %I', coalesce(pg_get_expr(adbin, 0), pg_get_expr(typdefaultbin, 0), 'NULL'),
+                              format_type(atttypid, atttypmod), attname), ', ')) END
+        FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+        WHERE attrelid = table_id AND attname = ANY (column_names::name[]))
+    INTO is_valid;
+EXCEPTION WHEN data_exception OR integrity_constraint_violation OR syntax_error_or_access_rule_violation OR raise_exception THEN
+    is_valid := false;
+END $$;
+
 -- Whether the mutation supplied the values that violate a constraint. If it gave none of them, the
 -- schema has changed under it, or the row violated the constraint before.
 CREATE OR REPLACE FUNCTION muster.has_caused_violation(
@@ -35,7 +55,7 @@ BEGIN
       AND to_regclass(own ->> 'table') IN (SELECT failed.oid UNION SELECT pg_partition_ancestors(failed.oid))
     ORDER BY own -> 'assigned' ? failed_column DESC LIMIT 1;
     IF state = '23505' THEN
-        SELECT indkey INTO numbers FROM pg_index JOIN pg_class AS i ON i.oid = indexrelid
+        SELECT (indkey::smallint[])[0 : indnkeyatts - 1] INTO numbers FROM pg_index JOIN pg_class AS i ON i.oid = indexrelid
         WHERE indrelid = failed.oid AND relname = failed_constraint::name AND indexprs IS NULL;
         -- A new value of a sequence repeats another only if the sequence is behind its table.
         IF has_code AND statement ->> 'action' IS DISTINCT FROM 'Insert' AND EXISTS (
@@ -45,8 +65,8 @@ BEGIN
               AND indexed.attnum = ANY (numbers))
         THEN
             RETURN false;
-        -- So does one that a function draws, and the next attempt then has another key.
-        ELSIF has_code AND NOT muster.has_repeatable_error(mutation_id, arguments) THEN
+        -- So does one that a function draws.
+        ELSIF has_code AND muster.has_repeated_new_value(mutation_id, arguments, failed.oid) THEN
             RETURN false;
         END IF;
     ELSIF state <> '23502' THEN
@@ -77,6 +97,10 @@ BEGIN
             THEN false
         WHEN EXISTS (SELECT FROM jsonb_array_elements(statements) AS own
                      WHERE own -> 'table' = statement -> 'table' AND own -> 'assigned' ?| violated.names)
+            THEN true
+        -- The inserted row satisfies the constraint with its defaults, so the application's code has computed the values.
+        WHEN has_code AND is_validated AND state IN ('23502', '23514') AND statement ->> 'action' = 'Insert'
+         AND muster.are_defaults_valid(failed.oid, violated.names, failed_constraint, failed_column)
             THEN true
         WHEN statement ->> 'action' = 'Insert'
          AND NOT statement -> (CASE state WHEN '23502' THEN 'required' ELSE 'columns' END) ?& violated.names
