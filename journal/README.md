@@ -2,7 +2,7 @@
 
 Each page records one design decision: the problem, the options that were tried with their numbers, and the wrong
 guesses. A page describes the code at the time of that decision, and [the manual](../README.md#documentation) describes
-it today. [`bugs`](bugs) has a page for each kind of bug, and [the known issues](../docs/known-issues.md) list the open ones.
+it today. [`bugs`](bugs) has a page for each kind of bug, and [the known issues](../README.md#known-issues) list the open ones.
 
 Language models wrote Muster and this journal. Every review, reading of code and judgement reported here is a model's,
 and "I" is a model. "By reading" means that a model inferred the statement from the code, and did not reproduce it.

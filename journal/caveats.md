@@ -5,7 +5,7 @@ A model listed 59 caveats in that release's manual, and I sorted them by reading
 | State | Caveats |
 |---|---|
 | Fixed: see [`bugs`](bugs) | A failed web write that may be saved. A slow WebSocket message that looks dead. Guards on other columns than the key. Triggers that escape `claims_changed`. Kotlin's NaN, distant years and independent flows. Rust's event feed. One damaged page. A restored shard that lists a moved key. |
-| Narrowed; the rest is a [known issue](../docs/known-issues.md) | Rows that leave and return, and the rare histories. Ghosts in a used-up window. Writes to tables with hashed keys. Statements on many rows. Queries behind a rejection. Rows beyond a `LIMIT`. Replays that are `superseded` in doubt. Revocations after a restore. Identifiers without foreign keys. |
+| Narrowed; the rest is a [known issue](../README.md#known-issues) | Rows that leave and return, and the rare histories. Ghosts in a used-up window. Writes to tables with hashed keys. Statements on many rows. Queries behind a rejection. Rows beyond a `LIMIT`. Replays that are `superseded` in doubt. Revocations after a restore. Identifiers without foreign keys. |
 | A known issue, unchanged | DDL without event triggers. An old disk that wins an election. A restore of both database and device. Spare rows of a ranking. |
 | Follows from what a device can know | A reassigned row stays for its pending write. An undecidable row stays out. A `loading` query has no rows. Guards, triggers, calls and the clock are not predicted. Old images admit rows. Used-up spare rows shorten a list. Derived queries under a linguistic collation. |
 | Follows from the network, the hardware or the browser | A list that stays behind alone. Transfers of over 30 s. Eviction of a web store. A lost device disk. Durability without a standby. A disk that is too full for both writes and sets, or more damaged than parity can repair. |

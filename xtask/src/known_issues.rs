@@ -3,23 +3,25 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 
 use crate::command::{create_command, get_repository_root};
 
 pub fn check_list() -> anyhow::Result<()> {
     let (listed, tests) = (list_documented_names()?, list_expected_failures()?);
     let unlisted: Vec<_> = tests.difference(&listed).collect();
-    ensure!(unlisted.is_empty(), "docs/known-issues.md lacks the tests {unlisted:?}");
+    ensure!(unlisted.is_empty(), "the known issues of README.md lack the tests {unlisted:?}");
     let outdated: Vec<_> = listed.difference(&tests).collect();
     ensure!(outdated.is_empty(), "the known issues {outdated:?} are not expected to fail");
     Ok(())
 }
 
-/// Returns the code spans in the last column of the page's tables.
+/// Returns the code spans in the last column of the tables in the README's last section.
 fn list_documented_names() -> anyhow::Result<BTreeSet<String>> {
-    let page = fs::read_to_string(get_repository_root().join("docs/known-issues.md"))?;
-    let cells = page.lines().filter_map(|row| row.rsplit('|').nth(1));
+    let readme = fs::read_to_string(get_repository_root().join("README.md"))?;
+    let (_, section) =
+        readme.split_once("## Known issues").context("README.md has no known issues")?;
+    let cells = section.lines().filter_map(|row| row.rsplit('|').nth(1));
     Ok(cells.flat_map(|cell| cell.split('`').skip(1).step_by(2)).map(str::to_owned).collect())
 }
 
