@@ -1,0 +1,43 @@
+"""P4, ST1, LS6: a list within `view_row_count_max` and `view_size_mb` settles after a node's restart.
+
+A device preloads a list of 1,800,000 rows, below the default of 2,000,000, on a node with `view_size_mb = 1024`. While the
+node is down, one row changes. The node then closes each of the device's connections, and the list stays stale for good.
+
+Cause: `Queries::send_summaries` (device/src/queries/subscriptions.rs) sends one `Summary` with a varint of about 5 bytes for each
+row. From 1.7 million rows on, that exceeds the node's frame of 8 MiB. The node closes the connection, and asks again on the next.
+
+Control: the list has 1,600,000 rows.
+"""
+
+import time
+
+from harness import SETTLE_TIMEOUT_S, TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, poll_until, require_promise, run_reproducer, wait_until
+
+QUERIES = TICKET_QUERIES | {"codes": "SELECT id FROM codes WHERE owner_id = :auth_owner_id ORDER BY id LIMIT 1900000"}
+TIMEOUT_S = 2 * SETTLE_TIMEOUT_S
+
+
+def check(cluster, has_trigger):
+    cluster.start_database(TICKET_SCHEMA + f"""
+        CREATE TABLE codes (id int NOT NULL, owner_id int NOT NULL);
+        INSERT INTO codes SELECT n, 1 FROM generate_series(1, {1_800_000 if has_trigger else 1_600_000}) n;
+        ALTER TABLE codes ADD PRIMARY KEY (id);
+        ANALYZE codes""")
+    cluster.deploy_application(QUERIES, TICKET_MUTATIONS)
+    node = cluster.start_node(has_proxy=False, view_size_mb=1024)
+    device = cluster.open_device("next_tickets")
+    device.send_request("subscribe", query="codes", args={}, is_preload=True)
+    wait_until(lambda: device.get_status()["is_synced"], "the device has the list", 120)
+    node.stop()
+    cluster.run_sql("DELETE FROM codes WHERE id = 1")
+    node.start()
+
+    def is_synced():
+        time.sleep(0.5)
+        status = device.get_status()
+        return status["connection"] == "connected" and status["is_synced"]
+    require_promise(poll_until(is_synced, TIMEOUT_S), f"{TIMEOUT_S} s after the restart, the device is not synced: {device.get_status()['last_error']}; "
+                                                      f"it has connected {sum(event.get('connection') == 'connected' for event in device.events)} times")
+
+
+run_reproducer(check, known_failure="the device is not synced")
