@@ -167,6 +167,9 @@ BEGIN
     PERFORM muster.assume_role(nullif(mutation.statements -> 0 -> 'role', 'null'));
     FOR position IN 1 .. cardinality(mutation.texts) LOOP
         statement := mutation.statements -> (position - 1);
+        IF statement ->> 'search_path' <> current_setting('search_path') THEN
+            PERFORM set_config('search_path', statement ->> 'search_path', true);
+        END IF;
         written_rows := CASE statement ->> 'action' WHEN 'Guard' THEN '[]'
             WHEN 'Call' THEN jsonb_build_array(jsonb_build_object('call', mutation.texts[position])) END;
         returns_rows := records_effects AND statement -> 'has_unknown_targets' = 'true' AND written_rows IS NULL;

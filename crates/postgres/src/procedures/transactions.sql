@@ -39,7 +39,8 @@ BEGIN
     SELECT jsonb_build_object(
         'name', '$transaction',
         'parameter_names', ARRAY(SELECT own FROM calls, unnest(parameter_names) WITH ORDINALITY AS p (own, number) ORDER BY call_number, number),
-        'statements', jsonb_agg(muster.move_statement(statement, call_form, call_number, call_offset) ORDER BY call_number, number),
+        'statements', jsonb_agg(muster.move_statement(statement, call_form, call_number, call_offset) || jsonb_build_object('search_path', search_path)
+                                ORDER BY call_number, number),
         'column_lists', jsonb_agg(column_lists[number] ORDER BY call_number, number),
         'bindings', jsonb_agg(binding ORDER BY call_number, number),
         'applies_after_restore', bool_and(applies_after_restore),
@@ -75,8 +76,9 @@ BEGIN
         SELECT jsonb_strip_nulls(jsonb_build_object(
             'change', CASE
                 WHEN count(*) = 0 THEN '{"code": "42883", "message": "the transaction has no call"}'
-                WHEN count(DISTINCT state -> 'search_path') > 1
-                THEN '{"code": "42883", "message": "the calls of the transaction were deployed with different values of search_path"}'
+                -- The types of all calls' arguments would be resolved under one path.
+                WHEN count(DISTINCT state -> 'search_path') > 1 AND bool_or(state -> 'is_outdated' = 'true')
+                THEN '{"code": "42883", "message": "the calls of the transaction were deployed with different values of search_path, and one for another schema"}'
                 ELSE jsonb_agg(state -> 'change') FILTER (WHERE state ? 'change') -> 0 END,
             'search_path', min(state ->> 'search_path'),
             'commits_alone', true,
@@ -110,7 +112,10 @@ DECLARE
     call record;
     no_row_reason text;
 BEGIN
-    FOR call IN SELECT * FROM muster.list_calls() LOOP
+    FOR call IN SELECT *, (SELECT search_path FROM muster.mutations WHERE id = call_id) FROM muster.list_calls() LOOP
+        IF call.search_path <> current_setting('search_path') THEN
+            PERFORM set_config('search_path', call.search_path, true);
+        END IF;
         no_row_reason := muster.run_mutation(call.call_id, arguments, argument_offset + call.call_offset);
         IF no_row_reason IS NOT NULL THEN
             RETURN muster.report_call(no_row_reason, call.call_number);
