@@ -18,7 +18,7 @@ CREATE TABLE depots (id int PRIMARY KEY, visit_count int NOT NULL DEFAULT 0, las
 CREATE TABLE visits (id int PRIMARY KEY, owner_id int NOT NULL);
 INSERT INTO depots VALUES (1);
 CREATE FUNCTION count_visit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-    UPDATE depots SET visit_count = visit_count + 1 WHERE id = 1; RETURN NULL; END $$;
+    UPDATE depots SET visit_count = visit_count + 1 WHERE id = 1; PERFORM pg_sleep(0.02); RETURN NULL; END $$;
 CREATE TRIGGER count_visit AFTER INSERT ON visits FOR EACH ROW EXECUTE FUNCTION count_visit();
 """
 QUERIES = {"visits": "SELECT id FROM visits WHERE owner_id = :auth_owner_id ORDER BY id"}

@@ -39,6 +39,7 @@ DECLARE
     states jsonb[];
     code_version text;
     has_claims boolean := false;
+    row_security text;
     -- Of the present write.
     mutation_id bigint;
     write_checks jsonb;
@@ -158,8 +159,12 @@ BEGIN
             IF is_exclusive THEN
                 IF NOT has_claims THEN
                     has_claims := true;
+                    row_security := muster.choose_row_security();
                     PERFORM muster.check_column_version(), set_config('search_path', state ->> 'search_path', true),
                             muster.set_claims(coalesce(write_checks ->> 'first_claims', claims), false);
+                END IF;
+                IF current_setting('row_security') <> row_security THEN
+                    PERFORM set_config('row_security', row_security, true);
                 END IF;
                 lock_deadline := clock_timestamp() + lock_timeout;
             END IF;

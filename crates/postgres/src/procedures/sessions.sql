@@ -26,3 +26,14 @@ BEGIN
         EXECUTE format('DEALLOCATE %I', statement_name);
     END LOOP;
 END $$;
+
+-- The value of row_security for a write that runs the application's code. With `off`, a policy on this role is an error and never
+-- filters rows. But that also fails the owner of a function or a view, so it is `on` if no policy can filter this role's rows.
+CREATE OR REPLACE FUNCTION muster.choose_row_security() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN CASE
+        WHEN (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user) THEN 'on'
+        WHEN EXISTS (SELECT FROM pg_class WHERE CASE WHEN relrowsecurity THEN row_security_active(oid) AND (
+            has_any_column_privilege(oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(oid, 'DELETE')) END) THEN 'off'
+        ELSE 'on' END;
+END $$;
