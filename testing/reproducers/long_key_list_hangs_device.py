@@ -14,7 +14,7 @@ import json
 import queue
 import time
 
-from harness import SETTLE_TIMEOUT_S, require_promise, run_reproducer
+from harness import require_promise, run_reproducer
 
 ROW_COUNT, KEY_COUNT = 60_000, 40_000
 SCHEMA = f"""

@@ -11,7 +11,16 @@ Control: the list has 1,600,000 rows.
 
 import time
 
-from harness import SETTLE_TIMEOUT_S, TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, poll_until, require_promise, run_reproducer, wait_until
+from harness import (
+    SETTLE_TIMEOUT_S,
+    TICKET_MUTATIONS,
+    TICKET_QUERIES,
+    TICKET_SCHEMA,
+    poll_until,
+    require_promise,
+    run_reproducer,
+    wait_until,
+)
 
 QUERIES = TICKET_QUERIES | {"codes": "SELECT id FROM codes WHERE owner_id = :auth_owner_id ORDER BY id LIMIT 1900000"}
 TIMEOUT_S = 2 * SETTLE_TIMEOUT_S
