@@ -337,6 +337,8 @@ DECLARE
     unlocked_counts jsonb;
     trace jsonb;
 BEGIN
+    -- What the trigger of a key's move reads is no part of the write.
+    PERFORM set_config('muster.is_tracing', 'on', true);
     LOOP
         BEGIN
             SELECT muster.inspect_trace(muster.run_with_locks(mutation_id, arguments, checks, device, unlocked_counts), targets, lost_write,
@@ -356,6 +358,18 @@ BEGIN
         unlocked_counts := muster.count_unlocked_reads(mutation_id, arguments, checks, device, read_index_ids);
         EXIT WHEN unlocked_counts IS NULL;
     END LOOP;
+    PERFORM set_config('muster.is_tracing', 'off', true);
+    -- The run that commits does count those reads. Their predicate locks last, so only a write's last trace may take them.
+    IF trace IS NOT NULL AND NOT (lost_write ? 'doubt' AND checks ?| '{latest_us,known_at_us}')
+        AND EXISTS (SELECT FROM pg_trigger WHERE tgname ~ '^muster_(move|guard)_')
+    THEN
+        BEGIN
+            trace['counts'] := muster.run_with_locks(mutation_id, arguments, checks, device, unlocked_counts) -> 'counts';
+            RAISE USING ERRCODE = 'MU100';
+        EXCEPTION WHEN SQLSTATE 'MU100' THEN
+            NULL;
+        END;
+    END IF;
     RETURN coalesce(trace, '{}');
 EXCEPTION
 WHEN lock_not_available OR deadlock_detected OR insufficient_resources THEN

@@ -11,6 +11,9 @@ use super::Progress;
 use crate::ServerError;
 use crate::shards::layout::{Layout, Table};
 
+/// A trace is rolled back, and must not take the trigger's reads for those of its write.
+const TRACE_EXIT_SQL: &str =
+    "IF current_setting('muster.is_tracing', true) = 'on' THEN RETURN NULL; END IF;";
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs `sql` in one transaction. A wait for a table's lock blocks the table's other users, so each attempt is short.
@@ -56,7 +59,7 @@ impl Trigger {
         let mut sql = format!(
             "CREATE OR REPLACE FUNCTION {function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
              SET search_path FROM CURRENT SET row_security = off SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS {};",
-            quote_literal(&format!("#variable_conflict use_column\nBEGIN {} RETURN NULL; END", self.statements))
+            quote_literal(&format!("#variable_conflict use_column\nBEGIN {TRACE_EXIT_SQL} {} RETURN NULL; END", self.statements))
         );
         let mut triggers = vec![(self.name.clone(), "OR REPLACE", "", "")];
         if layout.has_deferrable_path(table) {
