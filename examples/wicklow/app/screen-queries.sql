@@ -52,14 +52,14 @@ ORDER BY taken_at DESC, id;
 
 -- name: all_region_assets
 -- An open job can refer to a retired asset.
-SELECT id, site_id, category, model, serial_number, location, is_retired
+SELECT id, site_id, category, model, serial_number, location, is_retired, search_text
 FROM assets
 WHERE region_id = :auth_region_id;
 
 -- name: all_assets_by_text
 SELECT id, site_id, category, model, serial_number, location, is_retired
 FROM all_region_assets
-WHERE serial_number ILIKE :pattern OR model COLLATE "C" ILIKE :pattern
+WHERE search_text LIKE :pattern
 ORDER BY id
 LIMIT :row_count;
 

@@ -18,6 +18,7 @@ import { describeError } from './errors.ts';
 import { formatCount, formatUnsentWork } from './format.ts';
 import { queries } from './generated.ts';
 import { countDrafts } from './job/drafts.ts';
+import { countSavingImages } from './job/saving-images.ts';
 import { useRejectedWork } from './rejections.ts';
 import { AssetsScreen } from './screens/AssetsScreen.tsx';
 import { ClosedJobsScreen } from './screens/ClosedJobsScreen.tsx';
@@ -57,6 +58,9 @@ export function App({ session, localState }: Omit<AppServices, 'showToast'>) {
   const context = useMemo(() => ({ session, localState, showToast }), [session, localState]);
   const client = useClient();
   const confirmSignOut = () => {
+    if (countSavingImages() > 0) {
+      return showToast({ message: 'A picture is being saved. Sign out when that has finished.' });
+    }
     const unsentWork = formatUnsentWork(client.getStatus());
     const draftCount = countDrafts(localState);
     const warnings = [

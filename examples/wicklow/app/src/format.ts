@@ -41,7 +41,7 @@ export function formatJobNumber(number: bigint | string | undefined): string {
   return number === undefined ? 'New' : `#${number}`;
 }
 
-function removeCaseAndAccents(text: string): string {
+export function removeCaseAndAccents(text: string): string {
   return text
     .normalize('NFD')
     .replace(/\p{Mark}/gu, '')

@@ -43,8 +43,15 @@ export async function callOffice<Name extends keyof OfficeApi>(
   const headers = { 'content-type': 'application/json' };
   const body = JSON.stringify(input);
   const signal = AbortSignal.timeout(TIMEOUT_MS);
-  const response = await fetch(`/api/${name}`, { method: 'POST', headers, body, signal });
-  const output: unknown = await response.json();
+  const explainFailure = (cause: unknown): never => {
+    const message = signal.aborted
+      ? 'The office did not answer in time.'
+      : 'The office cannot be reached.';
+    throw new Error(message, { cause });
+  };
+  const options = { method: 'POST', headers, body, signal };
+  const response = await fetch(`/api/${name}`, options).catch(explainFailure);
+  const output: unknown = await response.json().catch(explainFailure);
   if (!response.ok) throw new Error((output as { error: string }).error);
   return output as Output<Name>;
 }

@@ -91,6 +91,23 @@ export function findButton(page: Page, name: string) {
   return page.getByRole('button', { name, exact: true }).first();
 }
 
+/** Fails unless the button asks for a confirmation. */
+export async function clickAndAnswer(page: Page, name: string, answer: 'accept' | 'dismiss') {
+  const answered = page
+    .waitForEvent('dialog', { timeout: 60_000 })
+    .then((dialog) => dialog[answer]());
+  await findButton(page, name).click();
+  await answered;
+}
+
+export async function drawSignature(page: Page): Promise<void> {
+  const pad = page.getByLabel('Signature pad');
+  await pad.hover({ position: { x: 20, y: 20 } });
+  await page.mouse.down();
+  await pad.hover({ position: { x: 120, y: 60 } });
+  await page.mouse.up();
+}
+
 export async function openJob(page: Page, jobId: string, tab = 'Checklist'): Promise<void> {
   await page.locator(`[data-job="${jobId}"]`).click();
   await expect(page.locator(`[data-job="${jobId}"]`)).toHaveAttribute('aria-current', 'true');

@@ -2,6 +2,7 @@ import { expect, type Page } from '@playwright/test';
 
 import {
   COLLEAGUE_ID,
+  drawSignature,
   findButton,
   listAssignedJobs,
   openJob,
@@ -43,11 +44,7 @@ test('a photo and a signature survive SIGKILL and reach the next technician', as
   await findButton(first, 'Take a signature').click();
   await first.getByLabel('Signed by').fill('Site manager');
   await expect(findButton(first, 'Save signature')).toBeDisabled();
-  const pad = first.getByLabel('Signature pad');
-  await pad.hover({ position: { x: 20, y: 20 } });
-  await first.mouse.down();
-  await pad.hover({ position: { x: 120, y: 60 } });
-  await first.mouse.up();
+  await drawSignature(first);
   await findButton(first, 'Save signature').click();
   await expectDecodedImage(first, 'Signature of Site manager');
   await tablet.killBrowser();

@@ -3,6 +3,7 @@ import { expect, type Page } from '@playwright/test';
 import { computeTotal, parseDecimal } from '../src/decimals.ts';
 import {
   addNote,
+  clickAndAnswer,
   findButton,
   finishJob,
   listAssignedJobs,
@@ -16,15 +17,6 @@ import {
 } from './fixtures.ts';
 
 test.use({ officeName: 'typed text' });
-
-/** Fails unless the button asks for a confirmation. */
-async function clickAndAnswer(page: Page, name: string, answer: 'accept' | 'dismiss') {
-  const answered = page
-    .waitForEvent('dialog', { timeout: 60_000 })
-    .then((dialog) => dialog[answer]());
-  await findButton(page, name).click();
-  await answered;
-}
 
 async function expectNote(office: Office, bodyPattern: string, expected: object) {
   const sql = 'SELECT job_id, is_customer_visible FROM notes WHERE body LIKE $1';

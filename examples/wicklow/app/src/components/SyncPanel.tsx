@@ -3,6 +3,7 @@ import { useClient, useQuery, useSyncStatus } from '@muster/web/react';
 import { useApp } from '../context.ts';
 import { formatCount, formatLabel, formatUnsentWork } from '../format.ts';
 import { queries } from '../generated.ts';
+import { useSavingMessage } from '../job/saving-images.ts';
 import { setOfflineSwitch } from '../session.ts';
 
 const CONNECTION_LABELS = {
@@ -36,13 +37,19 @@ export function SyncPanel() {
   const { showToast } = useApp();
   const status = useSyncStatus();
   const unsentWork = formatUnsentWork(status);
+  const savingMessage = useSavingMessage();
   const { connection, downloads, lastError, isDurable, lostWriteCount, blockedWrite } = status;
   return (
     <section className="sync" aria-label="Sync">
       <strong className={`connection ${connection}`} title={lastError ?? undefined}>
         {CONNECTION_LABELS[connection]}
       </strong>
-      <small>{unsentWork ? `${unsentWork} to send` : 'All work sent'}</small>
+      {savingMessage && <small>{savingMessage}</small>}
+      {unsentWork ? (
+        <small>{unsentWork} to send</small>
+      ) : (
+        !savingMessage && <small>All work sent</small>
+      )}
       {blockedWrite && (
         <small className="warning" role="alert" title={blockedWrite.reason}>
           The server cannot save one change yet, and later changes wait for it.{' '}

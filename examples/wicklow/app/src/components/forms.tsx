@@ -87,10 +87,12 @@ export function DecimalInput(props: {
 /** Asks first if it would delete typed text. */
 export function DiscardButton(props: {
   hasText: boolean;
+  question?: string;
   onDiscard: () => void;
   children: ReactNode;
 }): ReactNode {
-  const discard = () => (!props.hasText || confirm('Delete what you typed?')) && props.onDiscard();
+  const { question = 'Delete what you typed?' } = props;
+  const discard = () => (!props.hasText || confirm(question)) && props.onDiscard();
   return (
     <button type="button" onClick={discard}>
       {props.children}

@@ -22,7 +22,7 @@ async function reassignJobs(jobIds: string[], fromId: string, toId: string): Pro
     return { status, warning: `${count} not reassigned: someone else made a change first.` };
   } catch (error) {
     const reason = (error as Error).message;
-    return { warning: `The reassignment was not confirmed (${reason}). Check the list.` };
+    return { warning: `The reassignment was not confirmed, so check the list. ${reason}` };
   }
 }
 

@@ -6,7 +6,13 @@ import { useApp } from '../context.ts';
 import { formatLabel } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
 import { useWriteTracker } from '../writes.ts';
-import { formatDraft } from './drafts.ts';
+import {
+  formatDraft,
+  getCorrectionKey,
+  hasInput,
+  restoreActionDraft,
+  useDraftedSteps,
+} from './drafts.ts';
 import { createJobTarget, type Job, useJobWrite } from './job.ts';
 import { SaveAsNoteButton } from './SaveAsNoteButton.tsx';
 
@@ -47,17 +53,22 @@ export function ActionForm(props: {
 }): ReactNode {
   const { job, draft, setDraft } = props;
   const { action, text = '', outcome = 'completed', steps = '' } = draft;
-  const [client, { showToast }] = [useClient(), useApp()];
+  const [client, { localState, showToast }] = [useClient(), useApp()];
   const [write, trackWrite] = [useJobWrite(job), useWriteTracker(createJobTarget(job))];
   const canHold = job.status === 'assigned' || job.status === 'in_progress';
   const hasIncompleteTasks = useQuery(queries.myJobTasks).rows.some(
     (task) => task.job_id === job.id && task.is_required && !task.completed_at,
   );
   const needsTasks = action === 'close' && hasIncompleteTasks && outcome !== 'no_access';
-  const [jobRefusal, hasText] = [findRefusal(draft, job), text.trim() !== ''];
+  const [jobRefusal, hasText] = [findRefusal(draft, job), hasInput(draft)];
+  const hasOpenCorrection = useDraftedSteps(job).some(({ id }) =>
+    localState.getValue(getCorrectionKey(id)),
+  );
+  const needsCorrection = action === 'close' && hasOpenCorrection;
   const refusal =
     jobRefusal ??
-    (needsTasks ? 'Finish the required checklist steps, or choose No access.' : undefined);
+    (needsTasks ? 'Finish the required checklist steps, or choose No access.' : undefined) ??
+    (needsCorrection ? 'Save or cancel the correction of a reading in the checklist.' : undefined);
 
   const saveAction = async (): Promise<boolean> => {
     const [job_id, occurred_at] = [job.id!, new Date()];
@@ -96,7 +107,11 @@ export function ActionForm(props: {
     if (mutationId === undefined) return false;
     // With a connection, it is sent at once.
     if (client.getStatus().connection !== 'connected') {
-      const undo = () => client.undoWrite(mutationId).then(() => setDraft(draft), showToast);
+      const undo = () =>
+        client
+          .undoWrite(mutationId)
+          .then(() => restoreActionDraft(localState, job, draft))
+          .catch(showToast);
       showToast({ message: 'Follow-up created.', undo });
     }
     return true;

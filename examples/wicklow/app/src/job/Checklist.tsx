@@ -1,14 +1,15 @@
 import type { RowOf } from '@muster/web';
 import { useQuery } from '@muster/web/react';
 import { Check } from 'lucide-react';
-import { type ReactNode, useState } from 'react';
+import type { ReactNode } from 'react';
 
 import { DecimalInput, DiscardButton, Form } from '../components/forms.tsx';
 import { ListEnd, PendingMark } from '../components/labels.tsx';
 import { parseDecimal } from '../decimals.ts';
 import { formatQuantity } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
-import { formatDraft, useDraftedSteps, useJobDraft } from './drafts.ts';
+import { useLocalState } from '../local-state.ts';
+import { formatDraft, getCorrectionKey, useDraftedSteps, useJobDraft } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
 import { SaveAsNoteButton } from './SaveAsNoteButton.tsx';
 
@@ -46,8 +47,8 @@ function Step(props: { job: Job; id: string; label: string; task: Task | undefin
   const reading = parseDecimal(draft ?? '', READING_DIGIT_COUNT_MAX).value ?? null;
   const canComplete = job.status === 'in_progress' && task !== undefined && !task.completed_at;
   const canCorrect = job.status === 'in_progress' && Boolean(task?.completed_at);
-  const [isCorrectionOpen, setIsCorrectionOpen] = useState(false);
-  const isCorrecting = canCorrect && isCorrectionOpen;
+  const [isCorrectionOpen, setIsCorrectionOpen] = useLocalState<true>(getCorrectionKey(id));
+  const isCorrecting = canCorrect && isCorrectionOpen === true;
   const isSaved = Boolean(task?.reading && reading) && Number(task?.reading) === Number(reading);
   const hasUnsavedDraft = !canComplete && !isCorrecting && draft !== undefined && !isSaved;
   const hasText = Boolean(draft?.trim());
@@ -61,7 +62,7 @@ function Step(props: { job: Job; id: string; label: string; task: Task | undefin
   };
   const closeDraft = () => {
     setDraft();
-    setIsCorrectionOpen(false);
+    setIsCorrectionOpen();
   };
   return (
     <Form
@@ -109,9 +110,9 @@ function Step(props: { job: Job; id: string; label: string; task: Task | undefin
         <div className="actions">
           <small className="grow">This step cannot take a reading now.</small>
           {hasText && (
-            <SaveAsNoteButton job={job} text={formatDraft(draft, label)} onSaved={setDraft} />
+            <SaveAsNoteButton job={job} text={formatDraft(draft, label)} onSaved={closeDraft} />
           )}
-          <DiscardButton hasText={hasText} onDiscard={setDraft}>
+          <DiscardButton hasText={hasText} onDiscard={closeDraft}>
             Delete
           </DiscardButton>
         </div>

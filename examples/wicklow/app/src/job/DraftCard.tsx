@@ -7,13 +7,30 @@ import {
   TEXT_LENGTH_MAX,
   VisibilityCheckbox,
 } from '../components/forms.tsx';
+import { useApp } from '../context.ts';
 import { mutations } from '../generated.ts';
 import { createNoteArguments, useWrite } from '../writes.ts';
-import type { OrphanedDraft } from './drafts.ts';
+import type { OrphanedDraft, SignatureDraft } from './drafts.ts';
+import { SignatureForm } from './SignatureForm.tsx';
 
 export function DraftCard({ draft }: { draft: OrphanedDraft }): ReactNode {
   const { jobId, jobLabel, text, discard } = draft;
   const write = useWrite({ jobId, jobLabel });
+  const { localState, showToast } = useApp();
+  if (draft.signature) {
+    const setSignature = (signature?: SignatureDraft) =>
+      signature ? void localState.setValue(draft.key, signature).catch(showToast) : discard();
+    return (
+      <div className="card draft">
+        <strong className="entry">{jobLabel}</strong>
+        <SignatureForm
+          target={{ jobId, jobLabel }}
+          draft={draft.signature}
+          setDraft={setSignature}
+        />
+      </div>
+    );
+  }
   const saveNote = ({ isVisible }: Fields) =>
     write(mutations.createNote, createNoteArguments(jobId, text, Boolean(isVisible)));
   return (

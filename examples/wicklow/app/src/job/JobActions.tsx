@@ -4,10 +4,26 @@ import type { ReactNode } from 'react';
 import { Form } from '../components/forms.tsx';
 import { mutations } from '../generated.ts';
 import { type ActionDraft, ActionForm } from './ActionForm.tsx';
-import { useJobDraft } from './drafts.ts';
+import { useJobDraft, useRestoredActionKeys } from './drafts.ts';
 import { type Job, useJobWrite } from './job.ts';
 
 export function JobActions({ job }: { job: Job }): ReactNode {
+  return (
+    <>
+      <FirstAction job={job} />
+      {useRestoredActionKeys(job).map((key) => (
+        <RestoredAction key={key} job={job} draftKey={key} />
+      ))}
+    </>
+  );
+}
+
+function RestoredAction({ job, draftKey }: { job: Job; draftKey: string }): ReactNode {
+  const [draft, setDraft] = useJobDraft<ActionDraft>(job, draftKey);
+  return draft && <ActionForm job={job} draft={draft} setDraft={setDraft} />;
+}
+
+function FirstAction({ job }: { job: Job }): ReactNode {
   const write = useJobWrite(job);
   const [draft, setDraft] = useJobDraft<ActionDraft>(job, `action/${job.id}`);
   if (draft) return <ActionForm job={job} draft={draft} setDraft={setDraft} />;

@@ -1,51 +1,49 @@
 import type { RowOf } from '@muster/web';
-import { useClient, useQuery } from '@muster/web/react';
+import { useQuery } from '@muster/web/react';
 import { Camera, Signature } from 'lucide-react';
-import { type ReactNode, useRef, useState } from 'react';
+import { type ReactNode, useRef } from 'react';
 
 import { ListEnd, PendingMark } from '../components/labels.tsx';
 import { StoredImage } from '../components/StoredImage.tsx';
 import { useApp } from '../context.ts';
 import { formatDateTime } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
-import { type Job, useJobWrite } from './job.ts';
+import { type SignatureDraft, useJobDraft } from './drafts.ts';
+import { formatImageLabel, isDisplayable, useAddImage } from './images.ts';
+import { createJobTarget, type Job, useJobWrite } from './job.ts';
+import { trackSavingImage, useSavingMessage } from './saving-images.ts';
 import { SignatureForm } from './SignatureForm.tsx';
-
-function formatImageLabel(signerName: string | null | undefined): string {
-  return signerName ? `Signature of ${signerName}` : 'Photo';
-}
 
 /** A job's photos and signatures. */
 export function Photos({ job }: { job: Job }): ReactNode {
-  const client = useClient();
   const { showToast } = useApp();
-  const write = useJobWrite(job);
+  const target = createJobTarget(job);
+  const addImage = useAddImage(target);
   const result = useQuery(queries.myJobImages);
   const images = result.rows.filter((image) => image.job_id === job.id);
   const fileInput = useRef<HTMLInputElement>(null);
-  const [isSigning, setIsSigning] = useState(false);
-  const addImage = async (content: Blob, signerName: string | null): Promise<boolean> => {
-    const hash = await client.addAttachment(content).catch(showToast);
-    if (!hash) return false;
-    const values = {
-      image_id: crypto.randomUUID(),
-      job_id: job.id!,
-      signer_name: signerName,
-      hash,
-      occurred_at: new Date(),
-    };
-    return write(mutations.addJobImage, values, formatImageLabel(signerName));
+  const [signature, setSignature] = useJobDraft<SignatureDraft>(job, `signature/${job.id}`);
+  const savingMessage = useSavingMessage(job.id);
+  const addPhoto = async (file: File): Promise<void> => {
+    if (await isDisplayable(file)) await addImage(file, null);
+    else showToast({ message: `Not saved: ${file.name} is not a picture that this app can show.` });
   };
-  const addPhotos = async (input: HTMLInputElement): Promise<void> => {
+  const addPhotos = (input: HTMLInputElement): void => {
     const files = [...input.files!];
     // Otherwise choosing the same file again fires no event.
     input.value = '';
-    for (const file of files) await addImage(file, null);
+    let previous = Promise.resolve();
+    for (const file of files) {
+      previous = trackSavingImage(
+        target.jobId,
+        previous.then(() => addPhoto(file)).catch(showToast),
+      );
+    }
   };
   return (
     <div className="card">
-      {isSigning ? (
-        <SignatureForm onSave={addImage} onClose={() => setIsSigning(false)} />
+      {signature ? (
+        <SignatureForm target={target} draft={signature} setDraft={setSignature} />
       ) : (
         <div className="entry">
           <input
@@ -54,15 +52,20 @@ export function Photos({ job }: { job: Job }): ReactNode {
             accept="image/*"
             multiple
             hidden
-            onChange={({ target }) => void addPhotos(target)}
+            onChange={({ target }) => addPhotos(target)}
           />
           <button onClick={() => fileInput.current!.click()}>
             <Camera /> Add photos
           </button>
-          <button onClick={() => setIsSigning(true)}>
+          <button onClick={() => setSignature({ signerName: '', strokes: [] })}>
             <Signature /> Take a signature
           </button>
         </div>
+      )}
+      {savingMessage && (
+        <p className="entry" role="status">
+          {savingMessage}
+        </p>
       )}
       {images.map((image) => (
         <ImageEntry key={image.$key} job={job} image={image} />

@@ -6,10 +6,18 @@ import { useState } from 'react';
 import { SearchBox } from '../components/forms.tsx';
 import { Badge, ListEnd, ListHeader } from '../components/labels.tsx';
 import { useApp } from '../context.ts';
-import { formatDate, formatJobNumber, formatLabel } from '../format.ts';
+import { formatDate, formatJobNumber, formatLabel, removeCaseAndAccents } from '../format.ts';
 import { queries } from '../generated.ts';
 
 type Asset = RowOf<typeof queries.allAssetsByText>;
+
+/** `record_job_closure` of schema.sql keeps this many characters of a resolution. */
+const SUMMARY_LENGTH_MAX = 60;
+
+function formatSummary(summary: string | null | undefined): string {
+  const text = summary ?? '';
+  return [...text].length === SUMMARY_LENGTH_MAX ? `${text}…` : text;
+}
 
 /** Every query here is derived from a set that the tablet stores, so any search works offline. */
 export function AssetsScreen({ selectedId = '' }: { selectedId?: string }) {
@@ -19,7 +27,11 @@ export function AssetsScreen({ selectedId = '' }: { selectedId?: string }) {
 function AssetSearch({ initialText }: { initialText: string }) {
   const [text, setText] = useState(initialText);
   const [selectedKey, setSelectedKey] = useState<string>();
-  const pattern = `%${text.trim().replace(/[\\%_]/g, '\\$&')}%`;
+  const words = removeCaseAndAccents(text)
+    .replace(/[\\%_]/g, '\\$&')
+    .trim()
+    .split(/\s+/);
+  const pattern = `%${words.join('%')}%`;
   const result = useInfiniteQuery(
     queries.allAssetsByText,
     (rowCount) => ({ pattern, row_count: rowCount }),
@@ -110,7 +122,7 @@ function AssetDetails({ asset }: { asset: Asset }) {
                 {formatDate(visit.serviced_on)} · {formatJobNumber(visit.job_number)} ·{' '}
                 {formatLabel(visit.kind)}
               </small>
-              <p>{visit.summary}</p>
+              <p>{formatSummary(visit.summary)}</p>
             </div>
             <Badge value={visit.outcome} />
           </article>

@@ -8,14 +8,21 @@ import { SessionConflict, signIn, signOut } from '../session.ts';
 export function SignInScreen() {
   const technicians = useOffice('listTechnicians', {});
   const [error, setError] = useState<Error>();
+  const [isSigningIn, setIsSigningIn] = useState(false);
+  const submitSignIn = (technicianId: string): Promise<boolean> => {
+    setIsSigningIn(true);
+    return signIn(technicianId).then(Boolean, (error: Error) => {
+      setError(error);
+      setIsSigningIn(false);
+      return false;
+    });
+  };
   const failure = error?.message ?? technicians.error;
   return (
     <main className="welcome">
       <Form
         onSaved={() => location.reload()}
-        onSave={({ technicianId = '' }) =>
-          signIn(technicianId).then(Boolean, (error: Error) => (setError(error), false))
-        }
+        onSave={({ technicianId = '' }) => submitSignIn(technicianId)}
       >
         <Brand />
         <label>
@@ -29,6 +36,7 @@ export function SignInScreen() {
           </select>
         </label>
         <button className="primary">Sign in</button>
+        {isSigningIn && <p role="status">Signing in…</p>}
         {failure && (
           <p role="alert">
             {error instanceof SessionConflict
