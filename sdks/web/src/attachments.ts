@@ -5,10 +5,12 @@ import { MusterError } from './errors.js';
 import type { Link } from './link.js';
 import type { Operation, Response as DeviceResponse } from './messages.js';
 import type { AttachmentStatus } from './state.js';
+import { copyStrings } from './values.js';
 
 /** As in the device. */
 const CHUNK_SIZE = 256 << 10;
 const SIZE_MAX = 200 << 20;
+const DOWNLOAD_COUNT_MAX = 10_000;
 /** A new owner of the store has none of an unfinished file, which is then added again. */
 const ADD_ATTEMPT_COUNT_MAX = 3;
 /** While a listener waits for a file that the node has not given, the device asks this often. */
@@ -49,6 +51,8 @@ function createSource(content: Blob | BufferSource): Source {
 
 export class Attachments {
   private readonly watchers = new Set<Watcher>();
+  /** The prefetches that are not known to have ended, oldest first. */
+  private readonly prefetchedHashes = new Set<string>();
 
   constructor(
     private readonly link: Link,
@@ -78,6 +82,21 @@ export class Attachments {
         if (!mayBeLost || attemptCount === ADD_ATTEMPT_COUNT_MAX) throw error;
       }
     }
+  }
+
+  async prefetchFiles(hashes: readonly string[]): Promise<void> {
+    const copy = copyStrings(hashes);
+    await this.call({ op: 'prefetch_attachments', hashes: copy });
+    for (const hash of copy) this.prefetchedHashes.add(hash);
+    for (const hash of this.prefetchedHashes) {
+      if (this.prefetchedHashes.size <= DOWNLOAD_COUNT_MAX) break;
+      this.prefetchedHashes.delete(hash);
+    }
+  }
+
+  async removeFile(hash: string): Promise<void> {
+    await this.call({ op: 'remove_attachment', hash });
+    this.prefetchedHashes.delete(hash);
   }
 
   /** Starts the download. `onError` ends the watch. */
@@ -118,6 +137,7 @@ export class Attachments {
   }
 
   receiveStatus(status: AttachmentStatus): void {
+    if (isAvailable(status) || status.state === 'absent') this.prefetchedHashes.delete(status.hash);
     for (const watcher of this.watchers) {
       if (watcher.hash === status.hash && watcher.status) this.updateWatcher(watcher, status);
     }
@@ -126,6 +146,8 @@ export class Attachments {
   /** A new owner of the store has no download. */
   restoreDownloads(): void {
     this.watchers.forEach((watcher) => this.requestDownload(watcher));
+    const hashes = [...this.prefetchedHashes];
+    if (hashes.length > 0) this.link.sendRequest({ op: 'prefetch_attachments', hashes }, () => {});
   }
 
   failWatchers(error: MusterError): void {

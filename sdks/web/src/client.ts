@@ -36,7 +36,7 @@ import type {
   Verdict,
 } from './state.js';
 import { collectCalls, type Transaction, TRANSACTION_NAME } from './transactions.js';
-import { decodeArguments, encodeArguments } from './values.js';
+import { copyStrings, decodeArguments, encodeArguments } from './values.js';
 
 export interface ClientOptions {
   /** Names the store in this origin. A store belongs to one token subject. */
@@ -111,7 +111,8 @@ export class Client {
     private readonly lifetime: AbortController,
     private readonly platform: Platform,
   ) {
-    const { name, urls, token, isOnline, attachmentCacheSize } = options;
+    const { name, token, isOnline, attachmentCacheSize } = options;
+    const urls = copyStrings(options.urls);
     const { signal } = lifetime;
     this.settings = { token, isOnline };
     this.state = {
@@ -336,7 +337,8 @@ export class Client {
    */
   async runTransaction(addCalls: (transaction: Transaction) => unknown): Promise<SavedWrite> {
     const args = collectCalls(addCalls);
-    return this.saveWrite(TRANSACTION_NAME, args instanceof Promise ? await args : args);
+    const saveCalls = (calls: JsonObject) => this.saveWrite(TRANSACTION_NAME, calls);
+    return args instanceof Promise ? this.trackCall(args.then(saveCalls)) : saveCalls(args);
   }
 
   /** Resolves once the write has its verdict. It waits for a network, also while set offline. */
@@ -384,7 +386,7 @@ export class Client {
 
   /** Resolves once the bytes are on disk. A write that names the hash starts the upload. */
   addAttachment(content: Blob | BufferSource): Promise<AttachmentHash> {
-    return this.attachments.addContent(content);
+    return this.trackCall(this.attachments.addContent(content));
   }
 
   /**
@@ -442,12 +444,12 @@ export class Client {
 
   /** Downloads the files in the background, as far as the cache has room. It resolves at once. */
   async prefetchAttachments(hashes: readonly string[]): Promise<void> {
-    await this.call({ op: 'prefetch_attachments', hashes });
+    await this.attachments.prefetchFiles(hashes);
   }
 
   /** Stops the download and deletes the store's copy. It fails with `attachment_in_use` if a write needs that. */
   async removeAttachment(hash: string): Promise<void> {
-    await this.call({ op: 'remove_attachment', hash });
+    await this.attachments.removeFile(hash);
   }
 
   /**
@@ -455,8 +457,16 @@ export class Client {
    * network, and fails with `cannot_sync` if only the application can make the client connect.
    */
   async waitForSync({ signal }: { signal?: AbortSignal } = {}): Promise<void> {
-    // The status then includes the effects of this tab's earlier calls.
-    await this.call({ op: 'get_status' });
+    for (;;) {
+      // Only after a response does the status include this tab's earlier calls, and the
+      // subscriptions and downloads that the tab has given to a new owner.
+      await this.call({ op: 'get_status' });
+      if (this.status.isSynced) return;
+      await this.waitForSyncedStatus(signal);
+    }
+  }
+
+  private async waitForSyncedStatus(signal: AbortSignal | undefined): Promise<void> {
     while (!this.status.isSynced) {
       signal?.throwIfAborted();
       const { connection } = this.status;
@@ -492,6 +502,7 @@ export class Client {
       if (!wasRunning || error.code !== 'signed_out') throw error;
     });
     this.announceSignOut();
+    await this.platform.waitForRelease();
   }
 
   /** Deletes the report. It does nothing if another tab has already done so. */
@@ -528,6 +539,9 @@ export class Client {
     this.durability.acknowledgeLoss();
   }
 
+  /** @internal Whether the user has signed out or the store was deleted, so that nothing of it may be shown. */
+  readonly isStoreHidden = (): boolean => this.isHidden;
+
   readonly getStatus = (): SyncStatus => this.status;
 
   /** The unacknowledged rejections, oldest first. They survive restarts. */
@@ -548,11 +562,17 @@ export class Client {
   }
 
   private call(operation: Operation): Promise<Response> {
-    const promise = new Promise<Response>((resolve, reject) => {
+    const answer = new Promise<Response>((resolve, reject) => {
       this.link.sendRequest(operation, (response) =>
         response.error ? reject(new MusterError(response.error)) : resolve(response),
       );
-    }).finally(() => this.unansweredCalls.delete(promise));
+    });
+    return this.trackCall(answer);
+  }
+
+  /** Makes `close` wait for `call`. */
+  private trackCall<Result>(call: Promise<Result>): Promise<Result> {
+    const promise = call.finally(() => this.unansweredCalls.delete(promise));
     this.unansweredCalls.add(promise);
     return promise;
   }

@@ -140,8 +140,28 @@ export class Link {
       requests.push({ id, operation, retryKey, isRestoration });
       request.isSent = true;
     }
-    const { ownerId, clientId } = this;
-    this.postMessage({ type: 'requests', ownerId, clientId, requests });
+    this.postRequests(this.ownerId, requests);
+  }
+
+  /** A request that cannot be cloned fails alone. */
+  private postRequests(ownerId: string, requests: Request[]): void {
+    try {
+      this.postMessage({ type: 'requests', ownerId, clientId: this.clientId, requests });
+    } catch (error) {
+      if (requests.length > 1) {
+        return requests.forEach((request) => this.postRequests(ownerId, [request]));
+      }
+      for (const { id, operation } of requests) {
+        const message = `the request ${operation.op} cannot be sent to the store: ${String(error)}`;
+        this.answerRequest(id, { error: { code: 'invalid_request', message } });
+      }
+    }
+  }
+
+  private answerRequest(id: number, response: Response): void {
+    const request = this.unanswered.get(id);
+    this.unanswered.delete(id);
+    request?.onResponse(response);
   }
 
   private postMessage(message: TabMessage): void {
@@ -180,9 +200,7 @@ export class Link {
         } else if ('attachment' in output) {
           this.listener.handleAttachment(output.attachment);
         } else if (output.clientId === this.clientId) {
-          const request = this.unanswered.get(output.requestId);
-          this.unanswered.delete(output.requestId);
-          request?.onResponse(output.response);
+          this.answerRequest(output.requestId, output.response);
         }
       }
       this.listener.finishMessage();

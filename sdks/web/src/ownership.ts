@@ -89,10 +89,9 @@ function startWorker(
   worker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
     if (data !== 'files_acquired') return 'step' in data ? onRecovery(data) : onFailure(data);
     // The previous worker outlives its tab's lock, and can change the settings until it has ended.
-    Promise.all([getOptions(), loadModule()]).then(
-      (message) => worker.postMessage(message),
-      (error: Error) => onFailure({ code: 'worker_failed', message: error.message }),
-    );
+    Promise.all([getOptions(), loadModule()])
+      .then((message) => worker.postMessage(message))
+      .catch((error: Error) => onFailure({ code: 'worker_failed', message: error.message }));
   };
   worker.onerror = (event) => {
     const advice =

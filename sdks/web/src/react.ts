@@ -147,6 +147,8 @@ export function useRejections(): readonly Rejection[] {
 /** `url` is an object URL, or in React Native a data URL, from the moment when the device has the file. */
 export type LoadedAttachment = Omit<AttachmentStatus, 'hash'> & { readonly url?: string };
 
+const ABSENT_ATTACHMENT: LoadedAttachment = { state: 'absent', size: null, transferredSize: 0 };
+
 function revokeUrl(url: string | undefined): void {
   if (url?.startsWith('blob:')) URL.revokeObjectURL(url);
 }
@@ -155,10 +157,11 @@ function revokeUrl(url: string | undefined): void {
 export function useAttachment(hash: string | null | undefined): LoadedAttachment | undefined {
   const client = useClient();
   const [loaded, setLoaded] = useState<{ client: Client; hash: string; value: LoadedAttachment }>();
+  const isHidden = useSyncExternalStore(client.subscribeToState, client.isStoreHidden);
   useEffect(() => {
-    if (!hash) return;
+    if (!hash || isHidden) return;
     const mount = new AbortController();
-    let value: LoadedAttachment = { state: 'absent', size: null, transferredSize: 0 };
+    let value = ABSENT_ATTACHMENT;
     let isReading = false;
     const update = (change: Partial<LoadedAttachment>) => {
       value = { ...value, ...change };
@@ -183,6 +186,7 @@ export function useAttachment(hash: string | null | undefined): LoadedAttachment
       revokeUrl(value.url);
       setLoaded(undefined);
     };
-  }, [client, hash]);
+  }, [client, hash, isHidden]);
+  if (hash && isHidden) return ABSENT_ATTACHMENT;
   return loaded?.client === client && loaded.hash === hash ? loaded.value : undefined;
 }

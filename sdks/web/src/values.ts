@@ -21,9 +21,16 @@ export function encodeArguments(values: object): JsonObject {
     if (value === null && this[name] instanceof Date) refuseArgument(`${name} is an invalid Date`);
     const text = numberTexts.get(this)?.get(name);
     if (text !== undefined && Number(text) === value) return new RawJson(text);
-    return encodeValue(name, value, !holders.has(this));
+    // A `Buffer` has `toJSON` too.
+    const original = this[name] instanceof Uint8Array ? this[name] : value;
+    return encodeValue(name, original, !holders.has(this));
   }
   return JSON.parse(JSON.stringify(root, encode)) as JsonObject;
+}
+
+/** A reactive array of Vue, Svelte or MobX is a `Proxy`, which cannot be cloned. The device checks the content. */
+export function copyStrings(strings: readonly string[]): readonly string[] {
+  return Array.isArray(strings) ? [...(strings as readonly string[])] : strings;
 }
 
 function refuseArgument(message: string): never {

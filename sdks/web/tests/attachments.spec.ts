@@ -36,6 +36,13 @@ test('a photo survives a kill of the browser, and appears elsewhere once it is u
   await owner.openList();
   await expect(viewer.locator('figcaption')).toHaveText('stored');
   await expect(viewer.locator('img')).toHaveJSProperty('naturalWidth', 640);
+
+  const url = await viewer.locator('img').getAttribute('src');
+  await viewer.evaluate(() => window.client.signOut());
+  await expect(viewer.locator('figcaption')).toHaveText('absent');
+  await expect(viewer.locator('img')).toHaveCount(0);
+  const isReadable = () => viewer.evaluate((url) => fetch(url!).then(Boolean, () => false), url);
+  await expect.poll(isReadable).toBe(false);
 });
 
 test('a file is added whole although the owning tab ends meanwhile, and a larger one is refused', async ({
