@@ -68,3 +68,12 @@ SELECT id, job_number, serviced_on, kind, outcome, summary
 FROM region_service_history
 WHERE asset_id = :asset_id
 ORDER BY serviced_on DESC, id DESC;
+
+-- name: whole_depot_stock
+-- A discontinued part that has run out stays, because a job lists it, and can return it offline.
+SELECT s.part_id, s.depot_id, p.sku, p.name, p.unit, p.is_discontinued,
+       s.quantity_on_hand, s.reorder_level, s.bin_code
+FROM depot_stock AS s
+JOIN parts AS p ON p.id = s.part_id
+WHERE s.depot_id = :auth_depot_id
+ORDER BY p.name, s.part_id;

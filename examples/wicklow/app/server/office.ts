@@ -75,7 +75,7 @@ function createApi(statementsPath: string): OfficeApi {
     listJobs: ({ technicianId }) =>
       selectRows(
         `SELECT j.id, j.job_number AS number, j.title, j.status, s.name AS site,
-                j.scheduled_start AS "scheduledStart"
+                j.scheduled_start AS "scheduledStart", j.hold_reason AS "holdReason"
          FROM jobs AS j JOIN sites AS s ON s.id = j.site_id
          WHERE j.technician_id = $1 AND ${IS_OPEN}
          ORDER BY j.scheduled_start NULLS LAST, j.id`,

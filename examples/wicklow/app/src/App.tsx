@@ -102,7 +102,7 @@ export function App({ session, localState }: Omit<AppServices, 'showToast'>) {
         </ErrorBoundary>
       </div>
       {toast && (
-        <div className="toast" role={toast.undo ? 'status' : 'alert'}>
+        <div className="toast" role={toast.undo || toast.isConfirmation ? 'status' : 'alert'}>
           {describeError(toast)}
           {toast.undo && (
             <button

@@ -6,7 +6,8 @@ import type { Session } from './session.ts';
 /** A message at the bottom of the screen. It stays until it is closed or replaced. */
 export interface Toast {
   message: string;
-  /** Makes it the report of a change. Without it, the message is an error. */
+  /** Without this or `undo`, the message is an error. */
+  isConfirmation?: boolean;
   undo?: () => unknown;
 }
 

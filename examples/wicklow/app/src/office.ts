@@ -14,6 +14,7 @@ export interface DispatchJob {
   number: string;
   title: string;
   status: string;
+  holdReason: string | null;
   site: string;
   scheduledStart: string | null;
 }

@@ -121,7 +121,6 @@ function keepQueriesSynced(client: Client, session: Session): void {
     queries.myRecentPartUsage,
     queries.myRecentlyClosedJobs,
     queries.depotTechniciansByName,
-    queries.partsBelowReorderLevel,
   ]) {
     client.subscribe<object, object>(query, {}, ignoreResult);
   }
@@ -130,7 +129,7 @@ function keepQueriesSynced(client: Client, session: Session): void {
   });
   // The long results load after the first screen has been drawn.
   setTimeout(() => {
-    client.subscribe(queries.depotStockByPartName, {}, ignoreResult);
+    client.subscribe(queries.wholeDepotStock, {}, ignoreResult);
     // The page reads these sets only through derived queries.
     client.preloadQuery(queries.regionSites, {}, console.error);
     client.preloadQuery(queries.allRegionAssets, {}, console.error);

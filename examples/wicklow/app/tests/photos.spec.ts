@@ -1,6 +1,7 @@
 import { expect, type Page } from '@playwright/test';
 
 import {
+  clickAndAnswer,
   COLLEAGUE_ID,
   drawSignature,
   findButton,
@@ -82,6 +83,63 @@ test('a rejected photo stays with its report', async ({ tablet, office }) => {
   await expect(findButton(page, 'Save as a note')).toHaveCount(0);
 });
 
+test('a tap enlarges a photo, and one that is deleted offline is never sent', async ({
+  tablet,
+  office,
+}) => {
+  const page = await signIn(tablet, office, 4);
+  const [jobId] = await listAssignedJobs(office, 4);
+  await page.getByRole('switch').click();
+  await expect(page.getByLabel('Sync')).toContainText('Working offline');
+  await openJob(page, jobId, 'Photos');
+  await addPhoto(page);
+  await page.getByRole('img', { name: 'Photo', exact: true }).click();
+  await expect(page.getByRole('dialog').getByRole('img')).toBeInViewport({ ratio: 1 });
+  const download = page.waitForEvent('download');
+  await findButton(page, 'Save as a file').press('Enter');
+  expect((await download).suggestedFilename()).toBe('Photo.png');
+  expect(await (await download).failure()).toBeNull();
+  await clickAndAnswer(page, 'Delete', 'accept');
+  await expect(page.getByText('No photos yet')).toBeVisible();
+  await expect(page.getByLabel('Sync')).not.toContainText('picture');
+});
+
+test('a photo of a reassigned job is confirmed, and hides no rejected text', async ({
+  tablet,
+  office,
+}) => {
+  const page = await signIn(tablet, office, 5);
+  const [jobId, parentId] = await listAssignedJobs(office, 5);
+  await openJob(page, jobId, 'Photos');
+  await reassignToColleague(office, jobId);
+  await expect(page.getByText('The photos have left with the job')).toBeVisible();
+  const photo = { name: 'pump.png', mimeType: 'image/png', buffer: await page.screenshot() };
+  await page.locator('input[type=file]').setInputFiles(photo);
+  await expect(page.getByText('Photo saved.')).toBeVisible();
+  await findButton(page, 'OK').click();
+  await waitUntilSynced(page, office, 5);
+
+  tablet.network.setConnected(false);
+  await openJob(page, parentId);
+  await findButton(page, 'Follow-up').press('Enter');
+  await page.getByLabel('Work still needed').fill('Rejected with a photo');
+  await page.getByLabel('Put this job on hold').check();
+  await findButton(page, 'Create follow-up').press('Enter');
+  const followUp = page.locator('[data-job]').filter({ hasText: 'Rejected with a photo' });
+  await openJob(page, (await followUp.getAttribute('data-job'))!, 'Photos');
+  await addPhoto(page);
+  await reassignToColleague(office, parentId);
+  tablet.network.setConnected(true);
+  await waitUntilSynced(page, office, 5);
+  await page.getByRole('link', { name: 'Rejected' }).first().click();
+  await expectDecodedImage(page, 'Photo');
+  await findButton(page, 'Save as a note').click();
+  const sql = `SELECT job_id FROM notes WHERE body LIKE '%Rejected with a photo'`;
+  await expect.poll(() => office.cluster.runSql(sql)).toEqual([{ job_id: parentId }]);
+  await expect(findButton(page, 'Save as a note')).toHaveCount(0);
+  await expectDecodedImage(page, 'Photo');
+});
+
 test('a mistyped reading and part are corrected offline', async ({ tablet, office }) => {
   const page = await signIn(tablet, office, 3);
   const [jobId] = await listAssignedJobs(office, 3);
@@ -116,4 +174,30 @@ test('a mistyped reading and part are corrected offline', async ({ tablet, offic
   const sql = 'SELECT reading FROM job_tasks WHERE job_id = $1 AND reading IS NOT NULL';
   expect(await office.cluster.runSql(sql, jobId)).toEqual([{ reading: '4.500' }]);
   await expect(page.getByRole('link', { name: 'Rejected' })).toHaveText('Rejected');
+});
+
+test('a discontinued part that has run out keeps its name, and is found once it is returned', async ({
+  tablet,
+  office,
+}) => {
+  const [part] = await office.cluster.runSql<{ sku: string; name: string }>(
+    `WITH stock AS (
+       UPDATE depot_stock SET quantity_on_hand = 1
+       WHERE part_id = (SELECT max(part_id) FROM depot_stock JOIN technicians USING (depot_id) WHERE id = 6)
+       RETURNING part_id)
+     UPDATE parts SET is_discontinued = true WHERE id IN (TABLE stock) RETURNING sku, name`,
+  );
+  const page = await signIn(tablet, office, 6);
+  await openJob(page, (await listAssignedJobs(office, 6))[0], 'Parts');
+  await page.getByLabel('Find a part').fill(part!.sku);
+  await findButton(page, 'Log part').click();
+  await expect(page.getByLabel('Find a part')).toBeEmpty();
+  await waitUntilSynced(page, office, 6);
+  await page.getByLabel('Find a part').fill(part!.sku);
+  await expect(page.getByText('No part of this depot matches')).toBeVisible();
+
+  tablet.network.setConnected(false);
+  const usage = page.getByRole('article').filter({ hasText: part!.name });
+  await usage.getByRole('button', { name: 'Remove' }).press('Enter');
+  await expect(findButton(page, 'Log part')).toBeVisible();
 });

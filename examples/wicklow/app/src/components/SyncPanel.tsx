@@ -20,7 +20,7 @@ const CONNECTION_LABELS = {
 function UnfinishedDownloads() {
   const history = { history_start: useApp().session.historyStart, asset_id: 0 };
   const results = [
-    useQuery(queries.depotStockByPartName),
+    useQuery(queries.wholeDepotStock),
     useQuery(queries.storedSite, { site_id: 0 }),
     useQuery(queries.allAssetsByText, { pattern: '%', row_count: 1 }),
     useQuery(queries.wholeAssetHistory, history),

@@ -87,6 +87,11 @@ export function Workload(props: {
             <small>{formatJobNumber(job.number)}</small>
             <span className="grow">
               {job.title} <small>{job.site}</small>
+              {job.holdReason && (
+                <small className="row text">
+                  On hold: {job.holdReason} (reassigning ends the hold, and deletes this reason)
+                </small>
+              )}
             </span>
             <small>{formatDateTime(job.scheduledStart)}</small>
             <Badge value={job.status} />

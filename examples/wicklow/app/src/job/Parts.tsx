@@ -15,12 +15,16 @@ type Usage = RowOf<typeof queries.myRecentPartUsage> & { technician_id?: bigint 
 const MATCH_COUNT_MAX = 5;
 const QUANTITY_DIGIT_COUNT_MAX = 7;
 
-/** The depot's stock, and the same rows by part id. It omits discontinued parts that have run out. */
-export function useDepotStock() {
-  const result = useQuery(queries.depotStockByPartName);
+/** The depot's stock, and the same rows by part id. */
+function useDepotStock() {
+  const result = useQuery(queries.wholeDepotStock);
   const { rows } = result;
   const parts = useMemo(() => new Map(rows.map((row) => [row.part_id, row])), [rows]);
   return { result, parts };
+}
+
+function isOffered(part: RowOf<typeof queries.wholeDepotStock>): boolean {
+  return !part.is_discontinued || Number(part.quantity_on_hand) > 0;
 }
 
 export function Parts({ job }: { job: Job }) {
@@ -43,7 +47,7 @@ export function Parts({ job }: { job: Job }) {
   const usages = result.rows.filter((usage) => usage.job_id === job.id);
   const isSearching = text.trim() !== '';
   const matches = stock.rows.filter(
-    (part) => isSearching && matchesSearch(`${part.sku} ${part.name}`, text),
+    (part) => isSearching && isOffered(part) && matchesSearch(`${part.sku} ${part.name}`, text),
   );
   return (
     <div className="card">
@@ -94,7 +98,7 @@ export function Parts({ job }: { job: Job }) {
 
 function PartForm(props: {
   job: Job;
-  part: RowOf<typeof queries.depotStockByPartName>;
+  part: RowOf<typeof queries.wholeDepotStock>;
   onSaved: () => void;
 }) {
   const { job, part } = props;

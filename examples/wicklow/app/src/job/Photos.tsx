@@ -1,5 +1,5 @@
 import type { RowOf } from '@muster/web';
-import { useQuery } from '@muster/web/react';
+import { useClient, useQuery } from '@muster/web/react';
 import { Camera, Signature } from 'lucide-react';
 import { type ReactNode, useRef } from 'react';
 
@@ -9,7 +9,7 @@ import { useApp } from '../context.ts';
 import { formatDateTime } from '../format.ts';
 import { mutations, queries } from '../generated.ts';
 import { type SignatureDraft, useJobDraft } from './drafts.ts';
-import { formatImageLabel, isDisplayable, useAddImage } from './images.ts';
+import { formatImageLabel, isDisplayable, undoImage, useAddImage } from './images.ts';
 import { createJobTarget, type Job, useJobWrite } from './job.ts';
 import { trackSavingImage, useSavingMessage } from './saving-images.ts';
 import { SignatureForm } from './SignatureForm.tsx';
@@ -79,12 +79,13 @@ export function Photos({ job }: { job: Job }): ReactNode {
 
 function ImageEntry(props: { job: Job; image: RowOf<typeof queries.myJobImages> }): ReactNode {
   const { job, image } = props;
-  const { session } = useApp();
+  const [client, { session, showToast }] = [useClient(), useApp()];
   const write = useJobWrite(job);
   const label = formatImageLabel(image.signer_name);
-  const deleteImage = () =>
-    confirm('Delete this picture?') &&
-    void write(mutations.deleteJobImage, { image_id: image.id! }, `Deletion: ${label}`);
+  const deleteImage = async (): Promise<void> => {
+    if (!confirm('Delete this picture?') || (await undoImage(client, image.id!))) return;
+    await write(mutations.deleteJobImage, { image_id: image.id! }, `Deletion: ${label}`);
+  };
   return (
     <article className="entry">
       <StoredImage hash={image.hash} label={label} />
@@ -94,7 +95,7 @@ function ImageEntry(props: { job: Job; image: RowOf<typeof queries.myJobImages> 
       </div>
       <PendingMark row={image} />
       {image.author_id === BigInt(session.technicianId) && (
-        <button className="link" onClick={deleteImage}>
+        <button className="link" onClick={() => void deleteImage().catch(showToast)}>
           Delete
         </button>
       )}

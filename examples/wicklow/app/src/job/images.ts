@@ -1,7 +1,8 @@
+import type { Client } from '@muster/web';
 import { useClient } from '@muster/web/react';
 
 import { useApp } from '../context.ts';
-import { mutations } from '../generated.ts';
+import { mutations, queries } from '../generated.ts';
 import { useWrite, type WriteTarget } from '../writes.ts';
 
 export function formatImageLabel(signerName: string | null | undefined): string {
@@ -21,8 +22,25 @@ export function useAddImage(target: WriteTarget) {
       hash,
       occurred_at: new Date(),
     };
-    return write(mutations.addJobImage, values, formatImageLabel(signerName));
+    const label = formatImageLabel(signerName);
+    if (!(await write(mutations.addJobImage, values, label))) return false;
+    if (!client.getResult(queries.myJobImages, {}).rows.some(({ id }) => id === values.image_id)) {
+      const message = `${label} saved. This tablet does not list the pictures of that job.`;
+      showToast({ message, isConfirmation: true });
+    }
+    return true;
   };
+}
+
+/** Undoes the write that added the image `imageId`, so that it is never sent. Resolves to whether it could. */
+export async function undoImage(client: Client, imageId: string): Promise<boolean> {
+  const last = (await client.getPendingWrites()).at(-1);
+  if (last?.mutation !== mutations.addJobImage.name || last.arguments.image_id !== imageId)
+    return false;
+  return client.undoWrite(last.mutationId).then(
+    () => true,
+    () => false,
+  );
 }
 
 /** Whether the browser can decode `file` as an image. */

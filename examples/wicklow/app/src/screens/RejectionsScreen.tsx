@@ -34,20 +34,25 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
   const client = useClient();
   const { localState, showToast } = useApp();
   const write = useWrite({ jobId, jobLabel });
-  const summary = writes.map(({ label, text }) => (text ? `${label}: ${text}` : label)).join('\n');
+  // A note holds no picture, so the rejections of pictures stay.
+  const textWrites = writes.filter(({ hash }) => !hash);
+  const summary = textWrites
+    .map(({ label, text }) => (text ? `${label}: ${text}` : label))
+    .join('\n');
   const mutationIds = writes.map(({ mutationId }) => mutationId);
   const hideCard = (): Promise<void> => replaceDismissal(client, localState, mutationIds);
   const undo = (): Promise<void> => undoDismissal(localState, mutationIds).catch(showToast);
-  // A note holds no picture, and saving one acknowledges every rejection of the card.
-  const hasImage = writes.some(({ hash }) => hash);
-  const canSaveNote = acceptsNote && !hasImage && summary.length <= TEXT_LENGTH_MAX;
+  const isTooLong = summary.length > TEXT_LENGTH_MAX;
+  const canSaveNote = acceptsNote && textWrites.length > 0 && !isTooLong;
   const saveNote = async ({ isVisible }: Fields): Promise<boolean> => {
     const isSaved = await write(
       mutations.createNote,
       createNoteArguments(jobId, summary, Boolean(isVisible)),
     );
     if (!isSaved) return false;
-    await Promise.all(mutationIds.map((id) => client.acknowledgeRejection(id))).catch(showToast);
+    await Promise.all(
+      textWrites.map(({ mutationId }) => client.acknowledgeRejection(mutationId)),
+    ).catch(showToast);
     return true;
   };
   return (
@@ -69,6 +74,9 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
           </li>
         ))}
       </ul>
+      {acceptsNote && isTooLong && (
+        <small>This text is too long for a note. Copy it instead.</small>
+      )}
       <div className="actions">
         {/* A note is accepted on any job of the region, whoever has the job now. */}
         {canSaveNote && <button className="primary">Save as a note</button>}
@@ -89,7 +97,7 @@ function RejectionCard({ work }: { work: RejectedWork }): ReactNode {
         {canSaveNote && (
           <VisibilityCheckbox
             name="isVisible"
-            defaultChecked={writes.every(({ isCustomerVisible }) => isCustomerVisible)}
+            defaultChecked={textWrites.every(({ isCustomerVisible }) => isCustomerVisible)}
           />
         )}
       </div>

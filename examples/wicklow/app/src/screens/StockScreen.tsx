@@ -3,18 +3,12 @@ import { useQuery } from '@muster/web/react';
 import { ListEnd, ListHeader, PendingMark } from '../components/labels.tsx';
 import { formatAmount, formatQuantity } from '../format.ts';
 import { queries } from '../generated.ts';
-import { useDepotStock } from '../job/Parts.tsx';
 
-/** The depot's stock omits discontinued parts that have run out, so the 100 lowest rows supply those. */
 export function StockScreen() {
-  const lowest = useQuery(queries.partsBelowReorderLevel);
-  const { result, parts } = useDepotStock();
-  const rows = [
-    ...lowest.rows.filter((stock) => !parts.has(stock.part_id)),
-    ...result.rows.filter((stock) => Number(stock.quantity_on_hand) < Number(stock.reorder_level)),
-  ].sort((left, right) => Number(left.quantity_on_hand) - Number(right.quantity_on_hand));
-  const hasMoreRows = lowest.hasMoreRows && Number(lowest.rows.at(-1)?.quantity_on_hand) <= 0;
-  const missingName = result.isComplete ? 'Discontinued part' : 'Part';
+  const result = useQuery(queries.wholeDepotStock);
+  const rows = result.rows
+    .filter((stock) => Number(stock.quantity_on_hand) < Number(stock.reorder_level))
+    .sort((left, right) => Number(left.quantity_on_hand) - Number(right.quantity_on_hand));
   return (
     <main className="page">
       <ListHeader title="Low stock" result={result} />
@@ -33,28 +27,23 @@ export function StockScreen() {
             {rows.map((stock) => (
               <tr key={stock.part_id}>
                 <td>
-                  {parts.get(stock.part_id)?.name ?? `${missingName} ${stock.part_id}`}{' '}
-                  <PendingMark row={stock} />
+                  {stock.name} <PendingMark row={stock} />
                 </td>
                 <td>
-                  <small>{parts.get(stock.part_id)?.sku}</small>
+                  <small>{stock.sku}</small>
                 </td>
                 <td>
                   <small>{stock.bin_code}</small>
                 </td>
                 <td className={Number(stock.quantity_on_hand) > 0 ? 'number' : 'number urgent'}>
-                  {formatAmount(stock.quantity_on_hand, parts.get(stock.part_id)?.unit)}
+                  {formatAmount(stock.quantity_on_hand, stock.unit)}
                 </td>
                 <td className="number">{formatQuantity(stock.reorder_level)}</td>
               </tr>
             ))}
           </tbody>
         </table>
-        <ListEnd
-          result={{ ...result, hasMoreRows }}
-          count={rows.length}
-          moreRowsAdvice="Only discontinued parts can be missing."
-        >
+        <ListEnd result={result} count={rows.length}>
           Nothing is below its reorder level
         </ListEnd>
       </div>
