@@ -26,8 +26,8 @@ without a key, and with one it replaces 16 bytes, which a UUID or a `bytea` acce
 **The mode stays our own 25 lines,** over the `aes` crate. RustCrypto's `xts` is an empty placeholder, `xts-mode` is 14 times slower, and ring has no XTS.
 A property test compares the output with that of `xts-mode`.
 
-Left, because each needs two faults at once: damage to the key file's newest slot after a crash in a conversion encrypts one chunk twice, which is then
-ordinary damage. An opening without a key, after the key file is lost, deletes the queue's WAL.
+Two findings need two faults at once, and were fixed later: [damage to the key file](bugs/damaged-key-file-encrypted-a-chunk-twice.md), and
+[an opening without it](bugs/opening-without-key-deleted-the-log.md).
 
 ## Wrong guesses
 

@@ -18,7 +18,6 @@ say whether a lost write had been pushed. `wal_autocheckpoint = 1` would sync at
 **Cost.** Four fsyncs per write in place of one. The median `mutate` of 300 took 7.9, 4.5 and 10.1 ms, against 3.4, 2.2
 and 1.8 ms before, in alternating runs of development builds on an overloaded machine.
 
-**Limit.** If the disk has no room for the copy even after all cached data has given way, the write stays in the WAL
-until the next one or the next opening.
+**Limit.** A disk without room for the copy [left the write in the WAL](full-disk-left-a-write-in-the-log.md).
 
 **Test.** `damaged_log_drops_saved_writes.py`.

@@ -40,6 +40,8 @@ pub(crate) struct Dispatcher {
     results: HashMap<QueryId, watch::Sender<ExpiringResult>>,
     events: Option<EventSender>,
     status_changes: watch::Sender<()>,
+    /// The last one that the device has reported.
+    confirmation_revision: u64,
 }
 
 impl Dispatcher {
@@ -54,6 +56,7 @@ impl Dispatcher {
             results: HashMap::new(),
             events,
             status_changes,
+            confirmation_revision: 0,
         }
     }
 
@@ -102,6 +105,12 @@ impl Dispatcher {
             match output {
                 Output::Response(response) => self.send_response(response),
                 Output::Event(event) => self.send_event(event),
+            }
+        }
+        if let Some(device) = self.driver.get_idle_device() {
+            let revision = device.get_confirmation_revision();
+            if std::mem::replace(&mut self.confirmation_revision, revision) != revision {
+                self.status_changes.send_replace(());
             }
         }
         // A confirmation that changes no row extends a deadline without an output.

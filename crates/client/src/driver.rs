@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures_util::stream::{BoxStream, Peekable, poll_fn};
 use futures_util::{FutureExt, StreamExt};
-use muster_device::encryption::unlock_store;
+use muster_device::encryption::unlock_own_store;
 use muster_device::{Action, Config, ConnectionId, Device, Expiration, Output, Request, Time};
 use muster_transport::Ticket;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -113,7 +113,12 @@ impl Driver {
         let (key, previous_key) = (options.encryption_key, options.previous_encryption_key);
         let is_encrypted = key.is_some();
         let opening = move || {
-            let _unlocked = unlock_store(&config.store_path, key.as_ref(), previous_key.as_ref())?;
+            let _unlocked = unlock_own_store(
+                &config.store_path,
+                key.as_ref(),
+                previous_key.as_ref(),
+                config.token.as_deref(),
+            )?;
             Device::open(config, clock.get_time()).map(Box::new)
         };
         let device = join_task(&mut spawn_blocking(opening)).await?;

@@ -129,6 +129,15 @@ impl Error {
         matches!(self, Self::Store(message) if message == FSYNC_MESSAGE)
     }
 
+    pub(crate) fn from_read_failure() -> Self {
+        Self::Store(READ_MESSAGE.into())
+    }
+
+    /// Whether the disk has refused a read. That is no proof of damage, because it may be temporary.
+    pub(crate) fn is_read_failure(&self) -> bool {
+        matches!(self, Self::Store(message) if message == READ_MESSAGE)
+    }
+
     pub(crate) fn from_corruption(cause: impl ToString) -> Self {
         Self::StoreCorrupt(cause.to_string())
     }
@@ -139,6 +148,7 @@ impl Error {
 }
 
 const FSYNC_MESSAGE: &str = "disk I/O error in fsync";
+const READ_MESSAGE: &str = "disk I/O error in read";
 
 /// SQLite reports a damaged header, or a damaged name in the schema, with its generic error code.
 const DAMAGE_MESSAGES: [&str; 3] = ["unsupported file format", "no such ", "has no column"];
@@ -182,6 +192,11 @@ impl From<rusqlite::Error> for Error {
                 if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_FSYNC =>
             {
                 Self::Store(FSYNC_MESSAGE.into())
+            }
+            (Sqlite::SqliteFailure(failure, _), _)
+                if failure.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_READ =>
+            {
+                Self::from_read_failure()
             }
             // The statements are fixed, so only damaged data violates a type or a constraint.
             (_, Some(DatabaseCorrupt | NotADatabase | ConstraintViolation))

@@ -230,7 +230,13 @@ export class Client {
     const { name, urls, catalog, encryptionKey } = options;
     platform.checkEnvironment(name);
     if (!options.discardWrites) {
-      const client = await Client.open({ name, urls, catalog, encryptionKey }, platform);
+      // An opening with a key would encrypt a plain store, which may be another user's.
+      const client = await Client.open({ name, urls, catalog }, platform).catch(
+        (error: unknown) => {
+          if (!encryptionKey) throw error;
+          return Client.open({ name, urls, catalog, encryptionKey }, platform);
+        },
+      );
       await client.call({ op: 'prepare_deletion' }).finally(() => client.close());
     }
     await platform.removeStore(name);

@@ -109,3 +109,27 @@ test('in Node.js, a new store is encrypted, and its deletion needs the key', asy
   await expect(Client.deleteStore(options)).rejects.toMatchObject({ code: 'store_has_writes' });
   await Client.deleteStore({ directory, urls: [], discardWrites: true });
 });
+
+test('a refused opening or deletion leaves the store of another user plain', async ({
+  cluster,
+}) => {
+  const directory = join(cluster.dataDirectory, 'node-9203');
+  const token = cluster.createToken('9203', { owner_id: 9203 });
+  const options = { directory, urls: cluster.urls, token };
+  const client = await Client.open(options);
+  await client.waitForSync();
+  await client.setOnline(false);
+  await client.mutate(defineMutation('create_item'), { id: 920301, title: TITLE });
+  await client.close();
+
+  const otherToken = cluster.createToken('9204', { owner_id: 9204 });
+  const other = { ...options, token: otherToken, encryptionKey: SECOND_KEY };
+  await expect(Client.open(other)).rejects.toMatchObject({ code: 'subject_mismatch' });
+  await expect(Client.deleteStore(other)).rejects.toMatchObject({ code: 'store_has_writes' });
+
+  const reopened = await Client.open({ ...options, encryptionKey: FIRST_KEY });
+  await reopened.waitForSync();
+  await reopened.close();
+  const sql = 'SELECT title FROM items WHERE id = 920301';
+  expect(await cluster.runSql(sql)).toEqual([{ title: TITLE }]);
+});

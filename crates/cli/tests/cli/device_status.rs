@@ -171,3 +171,25 @@ async fn a_result_expires_while_the_task_of_the_client_cannot_run() {
     assert!(matches!(status, QueryStatus::Stale { .. }), "expected a stale result, got {status:?}");
     timeout(TIMEOUT, subscription.wait_until(is_current)).await.unwrap().unwrap();
 }
+
+/// No event tells of a preloaded query.
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_for_sync_ends_when_a_preloaded_query_fails() {
+    let mut cluster = Cluster::start(0);
+    cluster.run_sql(
+        "CREATE FUNCTION fail_slowly(title text) RETURNS int IMMUTABLE LANGUAGE plpgsql
+         AS $$ BEGIN PERFORM pg_sleep(0.5); RETURN 1 / (length(title) * 0); END $$",
+    );
+    cluster.deploy_extra_definitions(
+        "-- name: failing_jobs
+         SELECT id, fail_slowly(title) AS ratio FROM jobs WHERE technician_id = :auth_technician_id;",
+        "",
+    );
+    cluster.add_node(|_| {});
+    let DeviceOptions { store_path, urls, token, .. } = cluster.get_device_options(1);
+    let options = Options::new(store_path, urls, token);
+    let client = Client::open(options).await.unwrap();
+    client.wait_for_sync().await.unwrap();
+    let _preload = client.preload_query("failing_jobs", json!({})).await.unwrap();
+    timeout(TIMEOUT, client.wait_for_sync()).await.unwrap().unwrap();
+}

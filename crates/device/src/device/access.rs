@@ -79,17 +79,26 @@ impl Device {
         if self.access.is_verified && !self.queries.has_hidden_queries() {
             return Ok(());
         }
+        let mut is_verified = true;
         if !self.access.is_verified {
             match self.erase_attachments() {
                 // Damage to the attachments must not stop the writes and the lists.
                 Err(error @ Error::StoreCorrupt(_)) => self.last_error = Some(error.to_string()),
+                // The next connection repeats the erasure.
+                Err(error) if error.is_read_failure() => {
+                    (self.last_error, is_verified) = (Some(error.to_string()), false)
+                }
                 result => result?,
             }
         }
-        if self.update_queries(Queries::delete_hidden_queries)? {
-            self.access.erased_through_id = Some(self.writes.get_last_id());
+        let hidden = self.queries.list_hidden_data()?;
+        if !hidden.is_empty() {
+            // The store is marked first, because nothing else tells of the deletion after a crash.
+            let erased_through_id = Some(self.writes.get_last_id());
+            self.replace_access(Access { erased_through_id, ..self.access.clone() })?;
         }
-        self.replace_access(Access { is_verified: true, ..self.access.clone() })
+        self.update_queries(|queries, log| queries.delete_hidden_queries(log, hidden))?;
+        self.replace_access(Access { is_verified, ..self.access.clone() })
     }
 
     /// Continues the deletion that a crash may have interrupted.
@@ -132,8 +141,13 @@ impl Device {
         Ok(())
     }
 
+    /// The store counts as signed out during the deletion, so that an opening after a crash finishes it.
     pub(super) fn receive_revocation(&mut self) -> Result<(), Error> {
         if !self.is_wiped {
+            let marked = Access { is_signed_out: true, ..self.access.clone() };
+            self.has_unsaved_access = true;
+            // The deletion must run also if the disk refuses the mark.
+            let _ = self.run_with_disk_space(|device| device.writes.queue.save_access(&marked));
             self.wipe_confirmed_data()?;
             self.is_wiped = true;
         }

@@ -18,8 +18,8 @@ use crate::link::{Dialer, Link};
 use crate::queries::{Effect, Queries};
 use crate::random::Random;
 use crate::store::{
-    Access, CONFIRMED_SUFFIX, ConfirmedStore, Queue, RESERVE_SUFFIX, Reserve, ReserveShare,
-    append_suffix,
+    Access, Queue, RESERVE_SUFFIX, Reserve, ReserveShare, append_suffix,
+    open_readable_confirmed_store,
 };
 use crate::write_log::WriteLog;
 use crate::{
@@ -69,6 +69,8 @@ pub struct Device {
     is_wiped: bool,
     last_error: Option<String>,
     shown_connection_status: Option<ConnectionStatus>,
+    had_unconfirmed_query: bool,
+    confirmation_revision: u64,
 
     /// The first one waits for the catalog, and the others keep their order behind it.
     waiting_requests: VecDeque<Request>,
@@ -111,11 +113,8 @@ impl Device {
         let new_access = new_access.transpose()?.flatten();
         let has_unsaved_access = new_access.is_some();
         let access = new_access.unwrap_or_else(|| state.access.clone());
-        let (confirmed, ordinal) = ConfirmedStore::open(
-            &append_suffix(&config.store_path, CONFIRMED_SUFFIX),
-            state.device_id,
-            state.verdicts.decided_id,
-        )?;
+        let (confirmed, ordinal) =
+            open_readable_confirmed_store(&config.store_path, &queue, &state)?;
         #[cfg(feature = "simulator")]
         if config.faults.skips_confirmed_wal {
             confirmed.disable_wal()?;
@@ -181,6 +180,8 @@ impl Device {
             is_wiped: false,
             last_error: None,
             shown_connection_status: None,
+            had_unconfirmed_query: false,
+            confirmation_revision: 0,
             waiting_requests: VecDeque::new(),
             write_response: None,
             outputs: VecDeque::new(),
@@ -249,6 +250,11 @@ impl Device {
         self.update_queries(Queries::handle_timeout);
         self.attachments.handle_timeout();
         self.finish_input();
+    }
+
+    /// It changes when the last requested query becomes current or fails, which no event tells of a preloaded one.
+    pub fn get_confirmation_revision(&self) -> u64 {
+        self.confirmation_revision
     }
 
     /// The large sets that are being downloaded, by the names of their queries.
@@ -381,6 +387,10 @@ impl Device {
         }
         self.outputs.extend(events.into_iter().map(Output::Event));
         self.publish_attachments();
+        let has_unconfirmed_query = self.queries.has_unconfirmed_query();
+        self.confirmation_revision +=
+            u64::from(self.had_unconfirmed_query && !has_unconfirmed_query);
+        self.had_unconfirmed_query = has_unconfirmed_query;
         let status = self.get_connection_status();
         if self.shown_connection_status.replace(status) != Some(status) {
             self.emit_event(Event::Connection(status));

@@ -6,9 +6,21 @@ use muster_plan::{CompareOperator, Expr, LinkKind, QueryPlan, Value};
 use super::Queries;
 use crate::binding::Binding;
 use crate::query::Query;
-use crate::store::Download;
+use crate::store::{Download, RecordId};
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, QueryId};
+
+/// The stored queries and the downloads that the claims do not cover.
+pub(crate) struct HiddenData {
+    record_ids: Vec<RecordId>,
+    download_keys: Vec<String>,
+}
+
+impl HiddenData {
+    pub fn is_empty(&self) -> bool {
+        self.record_ids.is_empty() && self.download_keys.is_empty()
+    }
+}
 
 impl Queries {
     pub fn get_claims(&self) -> &JsonObject {
@@ -82,9 +94,7 @@ impl Queries {
         self.by_id.values().any(|query| query.is_hidden || query.has_hidden_version)
     }
 
-    /// A node has verified the claims. Deletes the stored queries and the downloads that they do not
-    /// cover, and returns whether there were any.
-    pub fn delete_hidden_queries(&mut self, log: &mut WriteLog) -> Result<bool, Error> {
+    pub fn list_hidden_data(&self) -> Result<HiddenData, Error> {
         let mut record_ids = Vec::new();
         for (record_id, binding) in self.store.load_bindings()? {
             record_ids.extend((!self.can_show(&binding)).then_some(record_id));
@@ -99,10 +109,19 @@ impl Queries {
             });
             download_keys.extend((!is_covered).then_some(key));
         }
-        let has_deleted = !record_ids.is_empty() || !download_keys.is_empty();
-        if has_deleted {
+        Ok(HiddenData { record_ids, download_keys })
+    }
+
+    /// A node has verified the claims. `hidden` is the result of [`Self::list_hidden_data`].
+    pub fn delete_hidden_queries(
+        &mut self,
+        log: &mut WriteLog,
+        hidden: HiddenData,
+    ) -> Result<(), Error> {
+        let HiddenData { record_ids, download_keys } = &hidden;
+        if !hidden.is_empty() {
             self.run_with_reserved_space(log, |queries, _| {
-                queries.store.erase_queries(&record_ids, &download_keys)
+                queries.store.erase_queries(record_ids, download_keys)
             })?;
             self.has_set_work = true;
         }
@@ -116,7 +135,7 @@ impl Queries {
         self.by_id
             .values_mut()
             .for_each(|query| (query.is_hidden, query.has_hidden_version) = (false, false));
-        Ok(has_deleted)
+        Ok(())
     }
 
     /// If the disk has no room, the next connection or maintenance repeats it.

@@ -230,6 +230,7 @@ impl Queries {
                 )
             }
             Err(error) => {
+                let error = self.classify_read_failure(error);
                 self.fail_link(error.to_string(), Duration::ZERO);
                 self.recover_confirmed_store(&error);
             }

@@ -24,10 +24,22 @@ impl Queries {
             Err(SetError::Store(error @ Error::StoreFull)) => {
                 self.effects.push_back(Effect::Error(error.to_string()))
             }
+            // The record stays for a later attempt, unless the next membership replaces it.
+            Err(SetError::Store(error)) if error.is_read_failure() => {
+                self.get_query(id).working_set = None;
+                self.clear_membership(id);
+                self.effects.push_back(Effect::Error(error.to_string()))
+            }
             Err(SetError::Store(error)) => return Err(error),
             Err(error @ SetError::DamagedPage(_)) => self.recover_set(log, Some(id), error),
         }
         Ok(())
+    }
+
+    /// Turns a failed read of the confirmed data into damage if a node can replace that data now.
+    pub(super) fn classify_read_failure(&self, error: Error) -> Error {
+        let is_replaceable = error.is_read_failure() && self.connection.is_some();
+        if is_replaceable { Error::from_corruption(error) } else { error }
     }
 
     fn read_membership(&mut self, log: &mut WriteLog, id: QueryId) -> Result<(), SetError> {

@@ -30,6 +30,7 @@ impl Queries {
         if error == Err(Error::StoreFull) && self.store.abort_batch().is_ok() {
             self.pause_sets(log);
         } else if let Err(error) = error {
+            let error = self.classify_read_failure(error);
             self.fail_link(error.to_string(), Duration::from_secs(1));
             let _ = self.store.abort_batch();
             self.recover_confirmed_store(&error);

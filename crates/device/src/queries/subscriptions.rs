@@ -369,6 +369,7 @@ impl Queries {
             let (keys, short_hashes) = self
                 .store
                 .load_summary(record_id)
+                .map_err(|error| self.classify_read_failure(error))
                 .inspect_err(|error| self.recover_confirmed_store(error))?;
             if let Some(subscription) = &mut self.get_query(query_id).subscription {
                 subscription.summary_keys = Some(keys);

@@ -244,6 +244,8 @@ impl ConfirmedStore {
     pub fn reset(&mut self) -> Result<(), Error> {
         (self.last_group, self.parity_cursor) = (None, Some(ParityCursor::default()));
         reset_file(&self.connection)?;
+        // This shortens the file. SQLite would otherwise read its old pages, which may be unreadable.
+        let _ = self.truncate_log();
         self.prepare(0)?;
         self.truncate_log()
     }

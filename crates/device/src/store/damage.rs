@@ -5,6 +5,7 @@ use rusqlite::Connection;
 use rusqlite::types::ValueRef;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::raw_file::RawFile;
 use super::{Queue, encode_json, has_checksum, hash_values};
 use crate::Error;
 
@@ -17,6 +18,9 @@ pub(super) const MIGRATION: &str = "
     ALTER TABLE rejections ADD verdict_checksum INTEGER;
     ALTER TABLE rejections ADD parameters BLOB;
     ALTER TABLE rejections ADD parameters_checksum INTEGER";
+
+/// How `integrity_check` reports a page that the disk has not returned.
+const READ_FAILURE_REPORTS: [&str; 2] = ["unable to get the page", "failed to get page"];
 
 /// Checks the structure of a table or of the whole file, and compares the tables with their indexes.
 pub(super) fn check_integrity(
@@ -31,6 +35,9 @@ pub(super) fn check_integrity(
     // The first problem ends the check, whose later steps would read the damaged cells.
     for report in statement.query_map([], |row| row.get::<_, String>(0))? {
         if let Some(problem) = report?.lines().find(is_problem) {
+            if READ_FAILURE_REPORTS.iter().any(|text| problem.contains(text)) {
+                return Err(Error::from_read_failure());
+            }
             return Err(Error::from_corruption(problem));
         }
     }
@@ -81,6 +88,11 @@ pub(super) fn read_verified_texts<'a>(
 }
 
 impl Queue {
+    /// Reads from the disk, past SQLite's cache.
+    pub fn check_readable(&self) -> Result<(), Error> {
+        RawFile::new(&self.connection)?.read_bytes::<1>(0).map(drop)
+    }
+
     /// Gives checksums to the pending writes and the reports of an earlier release.
     pub fn add_missing_checksums(&mut self) -> Result<(), Error> {
         let condition = "id > (SELECT verified_id FROM device) AND parameters_checksum IS NULL";

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use muster_protocol::DeviceId;
 
-use super::encryption::{EncryptionKey, KEY_SUFFIX, unlock_store};
-use super::{AttachmentStore, Queue};
+use super::encryption::{EncryptionKey, KEY_SUFFIX, unlock_unconverted_store};
+use super::{AttachmentStore, ConfirmedStore, Queue, QueueState};
 use crate::Error;
+use crate::token::read_claims;
 
 pub(crate) const ATTACHMENTS_SUFFIX: &str = "-attachments";
 pub(crate) const CONFIRMED_SUFFIX: &str = "-confirmed";
@@ -34,6 +35,13 @@ pub(super) fn restrict_permissions(path: &Path) {
     }
 }
 
+/// Fails if the store, which must exist and be unlocked, would refuse `token`. Call it before a
+/// conversion, which would otherwise lock the owner out with another user's key.
+pub fn check_subject(store_path: &Path, token: &str) -> Result<(), Error> {
+    let (_, state) = Queue::open(store_path, u64::MAX, DeviceId([0; 16]))?;
+    read_claims(token, &state.access.claims).map(drop)
+}
+
 /// Deletes the files of a store that is not open. A missing store is no error.
 ///
 /// Unless `discards_writes` is true, it fails with [`Error::StoreHasWrites`] if the store has an
@@ -50,7 +58,8 @@ pub fn delete_encrypted_store(
     discards_writes: bool,
 ) -> Result<(), Error> {
     let opened = store_path.exists().then(|| {
-        let _unlocked = unlock_store(store_path, key.filter(|_| !discards_writes), None)?;
+        let _unlocked =
+            unlock_unconverted_store(store_path, key.filter(|_| !discards_writes), None)?;
         Queue::open(store_path, u64::MAX, DeviceId([0; 16]))
     });
     match opened {
@@ -74,17 +83,39 @@ pub fn delete_encrypted_store(
         opened => drop(opened),
     }
     // The queue is the last database, so that an interrupted deletion leaves no rows without an owner.
-    for database in
-        [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ATTACHMENTS_SUFFIX, "", KEY_SUFFIX]
-    {
-        for suffix in ["-journal", "-wal", ""] {
-            let path = append_suffix(store_path, &format!("{database}{suffix}"));
-            if let Err(error) = std::fs::remove_file(&path)
-                && error.kind() != std::io::ErrorKind::NotFound
-            {
-                return Err(Error::Store(format!("cannot delete {}: {error}", path.display())));
-            }
+    [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ATTACHMENTS_SUFFIX, "", KEY_SUFFIX]
+        .into_iter()
+        .try_for_each(|database| delete_database(store_path, database))
+}
+
+/// Deletes the file with the suffix `database`, and its logs.
+fn delete_database(store_path: &Path, database: &str) -> Result<(), Error> {
+    for suffix in ["-journal", "-wal", ""] {
+        let path = append_suffix(store_path, &format!("{database}{suffix}"));
+        if let Err(error) = std::fs::remove_file(&path)
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(Error::Store(format!("cannot delete {}: {error}", path.display())));
         }
     }
     Ok(())
+}
+
+/// Like [`ConfirmedStore::open`], but replaces a file that stays unreadable while `queue` can be read,
+/// because a bad sector must not keep the writes from being pushed.
+pub(crate) fn open_readable_confirmed_store(
+    store_path: &Path,
+    queue: &Queue,
+    state: &QueueState,
+) -> Result<(ConfirmedStore, u64), Error> {
+    let path = append_suffix(store_path, CONFIRMED_SUFFIX);
+    let open = || ConfirmedStore::open(&path, state.device_id, state.verdicts.decided_id);
+    for _ in 0..2 {
+        match open() {
+            Err(error) if error.is_read_failure() => queue.check_readable()?,
+            result => return result,
+        }
+    }
+    delete_database(store_path, CONFIRMED_SUFFIX)?;
+    open()
 }

@@ -38,7 +38,9 @@ pub(crate) use attachments::{AttachmentStore, FileId, FileRecord, FileState, Use
 pub(crate) use confirmed::*;
 pub(crate) use definitions::format_retired_key;
 pub(crate) use eviction::{Download, EvictionScope};
-pub(crate) use files::{ATTACHMENTS_SUFFIX, CONFIRMED_SUFFIX, RESERVE_SUFFIX, append_suffix};
+pub(crate) use files::{
+    ATTACHMENTS_SUFFIX, RESERVE_SUFFIX, append_suffix, open_readable_confirmed_store,
+};
 pub use files::{delete_encrypted_store, delete_store, get_ticket_path};
 pub(crate) use queue::*;
 pub(crate) use reserve::{Reserve, ReserveShare};

@@ -280,6 +280,7 @@ impl Queue {
         {
             return Ok(false);
         }
+        super::wal::allocate_pages(&transaction)?;
         transaction.commit().map_err(Error::from).inspect_err(|error| {
             // On a full disk the transaction is not whole, and the page would look like progress.
             if *error != Error::StoreFull {

@@ -79,6 +79,16 @@ impl<'a> RawFile<'a> {
         Ok(bytes)
     }
 
+    /// Makes the file at least `size` bytes long, without an fsync. Truncating would allocate no blocks.
+    pub fn extend_with_zeros(&self, size: u64) -> Result<(), Error> {
+        const ZEROS: &[u8] = &[0; 4096];
+        for offset in (self.get_size()?..size).step_by(ZEROS.len()) {
+            let count = convert_size((size - offset).min(ZEROS.len() as u64) as usize);
+            call_method!(self.xWrite(ZEROS.as_ptr().cast(), count, offset.cast_signed()))?;
+        }
+        Ok(())
+    }
+
     /// Returns after the fsync.
     pub fn write_bytes<const SIZE: usize>(
         &self,

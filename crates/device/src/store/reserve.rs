@@ -122,7 +122,7 @@ impl Reserve {
             prepare_blocks(&connection).and_then(|()| Ok(connection.execute(sql, values)?));
         match result {
             // A crash can damage a file that has no journal.
-            Err(Error::StoreCorrupt(_)) => {
+            Err(error) if matches!(error, Error::StoreCorrupt(_)) || error.is_read_failure() => {
                 reset_file(&connection)?;
                 prepare_blocks(&connection)?;
                 Ok(1)

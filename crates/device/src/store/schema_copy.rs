@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use muster_protocol::{append_item, compress_items, decode_items, decompress_items};
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 
@@ -147,8 +148,20 @@ pub(super) fn open_repaired_file(path: &Path) -> Result<(Connection, bool), Erro
     drop(connection);
     let schema = replace_first_page(&open_connection(path)?)?;
     let mut connection = open_connection(path)?;
-    schema.map_or(Ok(()), |schema| insert_rows(&mut connection, &schema.rows))?;
+    match schema {
+        Some(schema) => insert_rows(&mut connection, &schema.rows)?,
+        None => check_header(&connection)?,
+    }
     Ok((connection, false))
+}
+
+/// Fails for a file that SQLite does not recognize, such as an encrypted one, and keeps its WAL, which
+/// closing the connection would take for empty and delete.
+fn check_header(connection: &Connection) -> Result<(), Error> {
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.pragma_query_value(None, "schema_version", |_| Ok(()))?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+    Ok(())
 }
 
 fn check_file(connection: &Connection) -> Result<(), Error> {

@@ -9,6 +9,7 @@
 
 use rusqlite::wal::CheckpointMode;
 
+use super::raw_file::RawFile;
 use super::{ConfirmedStore, Queue};
 use crate::Error;
 
@@ -27,6 +28,18 @@ pub(super) fn truncate_wal(connection: &rusqlite::Connection) -> Result<bool, Er
         connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| row.get(1))?;
     connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
     Ok(frame_count > 0)
+}
+
+/// Extends the file to the size that the open transaction gives it. A full disk then fails that
+/// transaction, and not the copy of its frames, which would leave it only in the WAL.
+pub(super) fn allocate_pages(connection: &rusqlite::Connection) -> Result<(), Error> {
+    // The web SDK's VFS does it for each commit.
+    if cfg!(target_arch = "wasm32") {
+        return Ok(());
+    }
+    let sql = "SELECT page_count FROM pragma_page_count";
+    let page_count: u64 = connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?;
+    RawFile::new(connection)?.extend_with_zeros(page_count * PAGE_SIZE)
 }
 
 /// Replaces the automatic checkpoint, which leaves the copied frames in the WAL. After damage to one

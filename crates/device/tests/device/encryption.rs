@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use muster_device::encryption::{EncryptionKey, unlock_store};
+use muster_device::encryption::{EncryptionKey, unlock_own_store, unlock_store};
 use muster_device::{delete_encrypted_store, delete_store};
 
 use crate::script::*;
@@ -71,6 +71,53 @@ fn only_the_current_key_opens_the_store() {
     }
     assert_eq!(reopen_with_keys(&mut script, Some(1), None), Err(Error::WrongEncryptionKey));
     assert!(!has_plaintext(&script));
+}
+
+#[test]
+fn a_refused_opening_or_deletion_keeps_the_key_of_the_owner() {
+    /// An unsigned token whose `sub` is `other`.
+    const OTHER_TOKEN: &str = "e30.eyJzdWIiOiJvdGhlciJ9.c2ln";
+    for owner_key in [None, Some(1)] {
+        let mut script = Script::start(&[("stock", &[(1, 5)])]);
+        script.take_part(1);
+        reopen_with_keys(&mut script, owner_key, None).unwrap();
+        script.close();
+        let (path, stored_key) = (script.config.store_path.clone(), owner_key.map(create_key));
+        let unlock = |token| {
+            unlock_own_store(&path, Some(&create_key(2)), stored_key.as_ref(), token).map(drop)
+        };
+        assert!(matches!(unlock(Some(OTHER_TOKEN)), Err(Error::SubjectMismatch { .. })));
+        assert!(matches!(unlock(Some("malformed")), Err(Error::InvalidToken(_))));
+        assert!(delete_encrypted_store(&path, Some(&create_key(2)), false).is_err());
+        reopen_with_keys(&mut script, owner_key, None).unwrap();
+        script.close();
+
+        unlock(script.config.token.as_deref()).unwrap();
+        assert_eq!(reopen_with_keys(&mut script, owner_key, None), Err(Error::WrongEncryptionKey));
+        reopen_with_keys(&mut script, Some(2), None).unwrap();
+        assert_eq!(list_pushed_mutations(&mut script).len(), 1);
+    }
+}
+
+#[test]
+fn an_opening_without_the_key_and_the_key_file_changes_nothing() {
+    let (mut script, _) = create_encrypted_store();
+    reopen_with_keys(&mut script, Some(1), None).unwrap();
+    script.subscribe("stock");
+    // This is what a crash leaves.
+    let mut files = read_files(&script);
+    script.close();
+    let path = script.config.store_path.clone();
+    assert!(!files[&path.with_file_name("store-wal")].is_empty());
+    files.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    std::fs::remove_file(path.with_file_name("store-key")).unwrap();
+    files.remove(&path.with_file_name("store-key"));
+
+    assert!(reopen_with_keys(&mut script, None, None).is_err());
+    assert!(delete_store(&path, false).is_err());
+    assert!(read_files(&script) == files);
+    reopen_with_keys(&mut script, Some(1), None).unwrap();
+    assert_eq!(list_pushed_mutations(&mut script).len(), 2);
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use muster_device::Error;
-use muster_device::encryption::{ENCRYPTED_SUFFIXES, EncryptionKey, StoreFiles, convert_store};
+use muster_device::encryption::{
+    ENCRYPTED_SUFFIXES, EncryptionKey, StoreFiles, check_subject, convert_store, find_store_key,
+};
 use sqlite_wasm_rs::WasmOsCallback;
 use sqlite_wasm_rs::vfs::{
     AccessMode, LockLevel, OpenOptions, OpenRequest, OpenedFile, SQLiteIoMethods, SQLiteVfs,
@@ -55,16 +57,28 @@ impl FileSystem {
         }
     }
 
-    /// Call it once, before the device opens.
+    /// Call it once, before the device opens. It fails before a conversion if the store does not accept `token`.
     pub(crate) fn unlock_store(
         &mut self,
         key: Option<EncryptionKey>,
         previous_key: Option<EncryptionKey>,
+        token: Option<&str>,
     ) -> Result<(), Error> {
-        convert_store(self, key.as_ref(), previous_key.as_ref())?;
+        let (key, previous_key) = (key.as_ref(), previous_key.as_ref());
+        let stored_key = find_store_key(self, key, previous_key)?;
+        if let Some(token) = token.filter(|_| stored_key != key) {
+            self.set_ciphers(stored_key)?;
+            check_subject("store".as_ref(), token)?;
+            self.set_ciphers(None)?;
+        }
+        convert_store(self, key, previous_key)?;
+        self.set_ciphers(key)
+    }
+
+    fn set_ciphers(&self, key: Option<&EncryptionKey>) -> Result<(), Error> {
         for (index, suffix) in ENCRYPTED_SUFFIXES.into_iter().enumerate() {
             self.update_file(suffix, |file| {
-                file.set_cipher(key.as_ref().map(|key| key.create_cipher(index)));
+                file.set_cipher(key.map(|key| key.create_cipher(index)));
                 Ok(())
             })?;
         }

@@ -219,8 +219,8 @@ fn open_device(
     };
     let convert_key =
         |bytes: Option<Vec<u8>>| bytes.as_deref().map(EncryptionKey::from_bytes).transpose();
-    file_system
-        .unlock_store(convert_key(encryption_key)?, convert_key(previous_encryption_key)?)?;
+    let (key, previous_key) = (convert_key(encryption_key)?, convert_key(previous_encryption_key)?);
+    file_system.unlock_store(key, previous_key, config.token.as_deref())?;
     Device::open(config, get_time())
 }
 

@@ -1,7 +1,8 @@
 //! Encrypts a store's files below SQLite, so that their sizes, their pages and their repair stay the same.
 //!
-//! A native driver calls [`unlock_store`] before it opens the device. A driver with a file system of
-//! its own calls [`convert_store`], and passes each read and write through a [`FileCipher`].
+//! A native driver calls [`unlock_own_store`] before it opens the device. A driver with a file system of
+//! its own calls [`find_store_key`], [`check_subject`] and [`convert_store`], and passes each read and
+//! write through a [`FileCipher`].
 
 mod cipher;
 mod conversion;
@@ -9,9 +10,11 @@ mod native;
 mod vfs;
 
 pub use cipher::{EncryptionKey, FileCipher, RandomAccess};
-pub use conversion::{StoreFiles, convert_store};
-pub(super) use native::open_connection;
-pub use native::{UnlockedStore, unlock_store};
+pub use conversion::{StoreFiles, convert_store, find_store_key};
+pub use native::{UnlockedStore, unlock_own_store, unlock_store};
+pub(super) use native::{open_connection, unlock_unconverted_store};
+
+pub use super::files::check_subject;
 
 /// The file that says which key the store has, and journals a change of the key.
 pub(super) const KEY_SUFFIX: &str = "-key";

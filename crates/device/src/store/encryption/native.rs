@@ -10,7 +10,8 @@ use std::time::Duration;
 use rusqlite::{Connection, OpenFlags};
 
 use super::{
-    DATABASE_INDEXES, ENCRYPTED_SUFFIXES, EncryptionKey, KEY_SUFFIX, StoreFiles, convert_store, vfs,
+    DATABASE_INDEXES, ENCRYPTED_SUFFIXES, EncryptionKey, KEY_SUFFIX, StoreFiles, check_subject,
+    convert_store, find_store_key, vfs,
 };
 use crate::Error;
 use crate::store::append_suffix;
@@ -34,13 +35,51 @@ pub fn unlock_store(
     key: Option<&EncryptionKey>,
     previous_key: Option<&EncryptionKey>,
 ) -> Result<Option<Arc<UnlockedStore>>, Error> {
-    if key.or(previous_key).is_none() && !append_suffix(store_path, KEY_SUFFIX).exists() {
+    unlock_with(store_path, key.or(previous_key).is_some(), |files| {
+        convert_store(files, key, previous_key).map(|()| key)
+    })
+}
+
+/// Like [`unlock_store`], but fails before a conversion if the store does not accept `token`.
+pub fn unlock_own_store(
+    store_path: &Path,
+    key: Option<&EncryptionKey>,
+    previous_key: Option<&EncryptionKey>,
+    token: Option<&str>,
+) -> Result<Option<Arc<UnlockedStore>>, Error> {
+    if let Some((key, token)) = key.zip(token) {
+        let unlocked = unlock_unconverted_store(store_path, Some(key), previous_key)?;
+        if unlocked.as_ref().map(|store| &store.key) != Some(key) {
+            check_subject(store_path, token)?;
+        }
+    }
+    unlock_store(store_path, key, previous_key)
+}
+
+/// Unlocks the store with the key that it has, if any.
+pub(in crate::store) fn unlock_unconverted_store(
+    store_path: &Path,
+    key: Option<&EncryptionKey>,
+    previous_key: Option<&EncryptionKey>,
+) -> Result<Option<Arc<UnlockedStore>>, Error> {
+    unlock_with(store_path, key.or(previous_key).is_some(), |files| {
+        find_store_key(files, key, previous_key)
+    })
+}
+
+/// `prepare_files` returns the key that the files have afterwards.
+fn unlock_with<'a>(
+    store_path: &Path,
+    has_key: bool,
+    prepare_files: impl FnOnce(&mut DiskFiles) -> Result<Option<&'a EncryptionKey>, Error>,
+) -> Result<Option<Arc<UnlockedStore>>, Error> {
+    if !has_key && !append_suffix(store_path, KEY_SUFFIX).exists() {
         return Ok(None);
     }
     // Closing any descriptor of a file releases its POSIX locks, so `files` keeps them to the end.
     let lock = lock_store(store_path)?;
     let mut files = DiskFiles { store_path, files: BTreeMap::new(), is_directory_synced: false };
-    convert_store(&mut files, key, previous_key)?;
+    let key = prepare_files(&mut files)?;
     drop(files);
     drop(lock);
     let Some(key) = key.cloned() else { return Ok(None) };
@@ -80,10 +119,14 @@ pub(in crate::store) fn open_connection(
             append_suffix(&store.absolute_path, ENCRYPTED_SUFFIXES[*index]) == absolute_path
         };
         if let Some(file_index) = DATABASE_INDEXES.into_iter().find(is_file) {
-            return Ok(vfs::open_connection(path, flags, store, file_index)?);
+            return Ok(vfs::open_connection(path, flags, Some((store, file_index)))?);
         }
     }
-    Ok(Connection::open_with_flags(path, flags)?)
+    // The web SDK's own VFS reports a failed read as such, and has the cipher.
+    if cfg!(target_arch = "wasm32") {
+        return Ok(Connection::open_with_flags(path, flags)?);
+    }
+    Ok(vfs::open_connection(path, flags, None)?)
 }
 
 fn convert_error(error: io::Error) -> Error {

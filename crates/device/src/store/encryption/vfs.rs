@@ -1,4 +1,5 @@
-//! A VFS that passes the reads and writes of SQLite's default one through a [`FileCipher`].
+//! Two VFSs around SQLite's default one. Both repeat a failed read, and never report it as corruption.
+//! One also passes the reads and writes through a [`FileCipher`].
 //!
 //! SQLite's locks, syncs and temporary files stay those of the default VFS, which only its C
 //! interface can wrap. The contracts are those of sqlite.org/c3ref/vfs.html and io_methods.html.
@@ -14,7 +15,9 @@ use rusqlite::{Connection, OpenFlags};
 
 use super::{EncryptionKey, FileCipher, RandomAccess, UnlockedStore};
 
-const NAME: &CStr = c"muster-encrypted";
+const PLAIN_NAME: &CStr = c"muster-plain";
+const ENCRYPTED_NAME: &CStr = c"muster-encrypted";
+const READ_ATTEMPT_COUNT: u32 = 3;
 
 /// A store, and the index of one of its databases.
 type Database = (Arc<UnlockedStore>, usize);
@@ -28,7 +31,8 @@ thread_local! {
 #[repr(C, align(8))]
 struct EncryptedFile {
     base: sqlite3_file,
-    cipher: FileCipher,
+    /// `None` for a file of a plain store.
+    cipher: Option<FileCipher>,
     /// `None` for a log or a temporary file.
     database: Option<Database>,
 }
@@ -42,22 +46,23 @@ struct EncryptedVfs {
     inner: *mut sqlite3_vfs,
 }
 
+/// `database` is `None` for a plain file.
 pub(super) fn open_connection(
     path: &Path,
     flags: OpenFlags,
-    store: Arc<UnlockedStore>,
-    file_index: usize,
+    database: Option<Database>,
 ) -> rusqlite::Result<Connection> {
     static REGISTRATION: Once = Once::new();
-    REGISTRATION.call_once(register_vfs);
-    OPENING.set(Some((store, file_index)));
-    let result = Connection::open_with_flags_and_vfs(path, flags, NAME);
+    REGISTRATION.call_once(|| [PLAIN_NAME, ENCRYPTED_NAME].into_iter().for_each(register_vfs));
+    let name = if database.is_some() { ENCRYPTED_NAME } else { PLAIN_NAME };
+    OPENING.set(database);
+    let result = Connection::open_with_flags_and_vfs(path, flags, name);
     OPENING.take();
     result
 }
 
 /// After a failure, no connection finds the VFS.
-fn register_vfs() {
+fn register_vfs(name: &'static CStr) {
     // SAFETY: SQLite's own VFS is static, and the new one is never freed.
     unsafe {
         let inner = ffi::sqlite3_vfs_find(std::ptr::null());
@@ -65,7 +70,7 @@ fn register_vfs() {
         let base = sqlite3_vfs {
             szOsFile: size_of::<EncryptedFile>() as c_int + default.szOsFile,
             pNext: std::ptr::null_mut(),
-            zName: NAME.as_ptr(),
+            zName: name.as_ptr(),
             xOpen: Some(open_file),
             ..default
         };
@@ -111,14 +116,18 @@ unsafe extern "C" fn open_file(
             Some(store.key.create_cipher(file_index + index_offset))
         };
         let database = if flags & ffi::SQLITE_OPEN_MAIN_DB == 0 { None } else { OPENING.take() };
+        let is_plain = CStr::from_ptr((*vfs).zName) == PLAIN_NAME;
         let cipher = match &database {
+            _ if is_plain => None,
             Some((store, file_index)) => Some(store.key.create_cipher(*file_index)),
             None if name.is_null() => create_temporary_cipher(),
             None if flags & ffi::SQLITE_OPEN_WAL != 0 => create_log_cipher(1),
             None if flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 => create_log_cipher(2),
             None => None,
         };
-        let Some(cipher) = cipher else { return ffi::SQLITE_CANTOPEN };
+        if cipher.is_none() && !is_plain {
+            return ffi::SQLITE_CANTOPEN;
+        }
         let (inner_vfs, inner) = ((*vfs.cast::<EncryptedVfs>()).inner, get_inner_file(file));
         (*inner).pMethods = std::ptr::null();
         let open = (*inner_vfs).xOpen.expect("every VFS has xOpen");
@@ -132,11 +141,27 @@ unsafe extern "C" fn open_file(
     }
 }
 
-/// The ciphertext of an open [`EncryptedFile`].
+/// The stored bytes of an open [`EncryptedFile`].
 struct InnerFile(*mut sqlite3_file);
 
 fn check_code(code: c_int) -> Result<(), c_int> {
     if code == ffi::SQLITE_OK { Ok(()) } else { Err(code) }
+}
+
+impl InnerFile {
+    /// The default VFS reports `EIO` as `SQLITE_IOERR_CORRUPTFS`, which a statement turns into
+    /// `SQLITE_CORRUPT`, although the file may be intact.
+    fn read_with_retries(&self, bytes: &mut [u8], offset: u64) -> c_int {
+        let Ok(size) = c_int::try_from(bytes.len()) else { return ffi::SQLITE_IOERR_READ };
+        // SAFETY: the file is open, and `size` is that of the buffer.
+        let read = |_| unsafe {
+            call_inner!(self.0, xRead(bytes.as_mut_ptr().cast(), size, offset.cast_signed()))
+        };
+        (0..READ_ATTEMPT_COUNT)
+            .map(read)
+            .find(|code| ![ffi::SQLITE_IOERR_READ, ffi::SQLITE_IOERR_CORRUPTFS].contains(code))
+            .unwrap_or(ffi::SQLITE_IOERR_READ)
+    }
 }
 
 /// A size is one that SQLite has passed, plus less than two sectors.
@@ -144,18 +169,13 @@ impl RandomAccess for InnerFile {
     type Error = c_int;
 
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<usize, c_int> {
-        let size = c_int::try_from(bytes.len()).map_err(|_| ffi::SQLITE_IOERR_READ)?;
-        let mut file_size = 0;
-        // SAFETY: the file is open, and `size` is that of the buffer.
-        unsafe {
-            match call_inner!(self.0, xRead(bytes.as_mut_ptr().cast(), size, offset.cast_signed()))
-            {
-                ffi::SQLITE_IOERR_SHORT_READ => {
-                    check_code(call_inner!(self.0, xFileSize(&raw mut file_size)))?
-                }
-                code => return check_code(code).map(|()| bytes.len()),
-            }
+        let code = self.read_with_retries(bytes, offset);
+        if code != ffi::SQLITE_IOERR_SHORT_READ {
+            return check_code(code).map(|()| bytes.len());
         }
+        let mut file_size = 0;
+        // SAFETY: the file is open.
+        check_code(unsafe { call_inner!(self.0, xFileSize(&raw mut file_size)) })?;
         Ok(file_size.cast_unsigned().saturating_sub(offset).min(bytes.len() as u64) as usize)
     }
 
@@ -180,6 +200,9 @@ unsafe extern "C" fn read_file(
         let bytes = std::slice::from_raw_parts_mut(buffer.cast::<u8>(), size as usize);
         (&(*file.cast::<EncryptedFile>()).cipher, bytes)
     };
+    let Some(cipher) = cipher else {
+        return InnerFile(file).read_with_retries(bytes, offset.cast_unsigned());
+    };
     match cipher.read_at(&InnerFile(file), bytes, offset.cast_unsigned()) {
         Ok(count) if count == bytes.len() => ffi::SQLITE_OK,
         Ok(_) => ffi::SQLITE_IOERR_SHORT_READ,
@@ -198,13 +221,20 @@ unsafe extern "C" fn write_file(
         let bytes = std::slice::from_raw_parts(buffer.cast::<u8>(), size as usize);
         (&(*file.cast::<EncryptedFile>()).cipher, bytes)
     };
-    cipher.write_at(&InnerFile(file), bytes, offset.cast_unsigned()).err().unwrap_or(ffi::SQLITE_OK)
+    let result = match cipher {
+        Some(cipher) => cipher.write_at(&InnerFile(file), bytes, offset.cast_unsigned()),
+        None => InnerFile(file).write_at(bytes, offset.cast_unsigned()),
+    };
+    result.err().unwrap_or(ffi::SQLITE_OK)
 }
 
 unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
-    let size = FileCipher::round_size(size.cast_unsigned()).cast_signed();
+    let rounded_size = FileCipher::round_size(size.cast_unsigned()).cast_signed();
     // SAFETY: SQLite passes an open file.
-    unsafe { call_inner!(file, xTruncate(size)) }
+    unsafe {
+        let is_plain = (*file.cast::<EncryptedFile>()).cipher.is_none();
+        call_inner!(file, xTruncate(if is_plain { size } else { rounded_size }))
+    }
 }
 
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
