@@ -43,7 +43,7 @@ BEGIN
 END $$;
 
 -- The scopes of the statements of `mutation`.
-CREATE OR REPLACE FUNCTION muster.list_scopes(mutation muster.mutations, bindings jsonb[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION muster.list_scopes(mutation record, bindings jsonb[]) RETURNS SETOF jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     statement jsonb;
     binding jsonb;

@@ -28,7 +28,7 @@ BEGIN
 END $$;
 
 -- The members of the state of `mutation` that this file describes. Only a column that a deployed statement compares can be a version.
-CREATE OR REPLACE FUNCTION muster.describe_skips(mutation muster.mutations) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION muster.describe_skips(mutation record) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF mutation.applies_after_restore OR NOT mutation.statements @?
         '$[*] ? (exists (@.skippable_columns[*]) || exists (@.inexact_columns[*]) || exists (@.conditional[*]))'
