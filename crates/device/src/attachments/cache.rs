@@ -16,6 +16,9 @@ pub(crate) const ORPHAN_RETENTION: Duration = Duration::from_secs(30 * 86_400);
 const PREFETCH_PROTECTION_MS: u64 = 3_600_000;
 /// What a write that has found the disk full waits for: 4 MB.
 const FREEING_STEP_COUNT: usize = 8;
+/// What gives way to rows at first. It doubles with each shortage that follows within the interval.
+const SHORTAGE_SIZE_MIN: u64 = 4 << 20;
+const SHORTAGE_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Attachments {
     pub(super) fn renew_lease(&mut self, hash: AttachmentHash) {
@@ -54,14 +57,20 @@ impl Attachments {
     pub(super) fn trim_cache(&mut self) -> Result<(), Error> {
         self.leases.retain(|_, end| *end > self.now.monotonic);
         self.trim_at = self.leases.values().copied().max();
-        let mut size = self.store.as_ref().map_or(Ok(0), |store| store.measure_cache(0))?;
-        if size > self.cache_size_max {
-            for hash in self.list_idle_files()? {
-                size -= self.evict_file(hash)?;
-                if size <= self.cache_size_max {
-                    break;
-                }
-            }
+        let Some(store) = &self.store else { return Ok(()) };
+        for hash in store.list_deferred_erasures()? {
+            self.evict_file(hash)?;
+        }
+        let size = self.get_store()?.measure_cache(0)?;
+        self.may_have_idle_files = size > 0;
+        self.evict_idle_files(size.saturating_sub(self.cache_size_max))
+    }
+
+    /// Evicts files of at least `size` bytes, as far as there are any.
+    fn evict_idle_files(&mut self, mut size: u64) -> Result<(), Error> {
+        let mut hashes = if size > 0 { self.list_idle_files()? } else { Vec::new() }.into_iter();
+        while let Some(hash) = hashes.next().filter(|_| size > 0) {
+            size = size.saturating_sub(self.evict_file(hash)?);
         }
         Ok(())
     }
@@ -89,7 +98,27 @@ impl Attachments {
             // The next step needs the WAL's space.
             self.get_store()?.truncate_log().map(|_| true)
         };
-        (0..FREEING_STEP_COUNT).take_while(|_| delete_chunks() == Ok(true)).count() > 0
+        let step_count =
+            (0..FREEING_STEP_COUNT).take_while(|_| delete_chunks() == Ok(true)).count();
+        self.may_have_idle_files = step_count == FREEING_STEP_COUNT;
+        step_count > 0
+    }
+
+    /// Nobody knows how much a list or a large set needs, and each attempt makes the node send it again.
+    pub fn free_space_for_rows(&mut self) {
+        let now = self.now.monotonic;
+        let recent = self.last_shortage.filter(|(time, _)| now < *time + SHORTAGE_INTERVAL);
+        let size = recent.map_or(SHORTAGE_SIZE_MIN, |(_, size)| size.saturating_mul(2));
+        // The files of the last shortage have not freed their space yet.
+        if !self.has_garbage {
+            self.last_shortage = Some((now, size));
+            self.error = self
+                .evict_idle_files(size)
+                .err()
+                .map(|error| error.to_string())
+                .or(self.error.take());
+        }
+        self.free_space();
     }
 
     pub fn remove_file(&mut self, hash: AttachmentHash) -> Result<(), Error> {
@@ -126,6 +155,7 @@ impl Attachments {
     fn erase_files(&mut self, expired_id: MutationId) -> Result<(), Error> {
         let Some(store) = &self.store else { return Ok(()) };
         store.expire_uses(expired_id)?;
+        store.defer_erasures()?;
         for hash in store.list_erasable_files()? {
             self.evict_file(hash)?;
         }

@@ -56,6 +56,10 @@ pub(crate) struct Attachments {
     leases: BTreeMap<AttachmentHash, Duration>,
     /// When to compare the cache with its limit.
     trim_at: Option<Duration>,
+    /// False from a search that has found no file to evict until the cache changes.
+    pub may_have_idle_files: bool,
+    /// When rows last found the disk full, and the size of the files that gave way.
+    last_shortage: Option<(Duration, u64)>,
     /// A deleted file still has chunks.
     pub has_garbage: bool,
     /// The files whose status may have changed, in order.
@@ -94,6 +98,8 @@ impl Attachments {
         Ok(Self {
             now: Time::default(),
             has_garbage: store.is_some(),
+            may_have_idle_files: false,
+            last_shortage: None,
             trim_at: store.as_ref().map(|_| Duration::ZERO),
             store_path: store_path.to_owned(),
             reserved_size: limits.reserved_size,

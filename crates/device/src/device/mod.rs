@@ -295,9 +295,10 @@ impl Device {
         self.queries.now = self.now;
         self.queries.is_catalog_overdue = self.is_catalog_overdue();
         let had_lacked_space = std::mem::take(&mut self.queries.has_storage_shortage);
+        self.queries.has_cached_files = self.attachments.may_have_idle_files;
         let result = update(&mut self.queries, &mut self.writes);
-        if self.queries.has_storage_shortage {
-            self.attachments.free_space();
+        if std::mem::take(&mut self.queries.needs_file_space) || self.queries.has_storage_shortage {
+            self.attachments.free_space_for_rows();
         }
         self.queries.has_storage_shortage |= had_lacked_space;
         while let Some(effect) = self.queries.poll_effect() {

@@ -73,6 +73,7 @@ impl Queries {
             SpaceSource::ReservePart => self.release_reserve_part(),
             SpaceSource::Logs => self.shrink_logs(log),
             _ if self.is_eviction_deferred => Ok(false),
+            SpaceSource::CachedData if self.has_cached_files => Ok(false),
             SpaceSource::UnshownData => self.evict_cached_data(log, unshown_scope),
             SpaceSource::CachedData => self.evict_cached_data(log, cached_scope),
         });
@@ -175,7 +176,7 @@ impl Queries {
             return;
         }
         self.schedule_retry(id, Duration::ZERO, LIST_BACKOFF_MAX);
-        if !has_freed_space && !self.is_eviction_deferred {
+        if !has_freed_space && !self.is_eviction_deferred && !self.has_cached_files {
             self.get_query(id).error = Some(FULL_DISK_MESSAGE.into());
         }
     }
@@ -184,6 +185,14 @@ impl Queries {
     pub(super) fn pause_sets(&mut self, log: &mut WriteLog) {
         let followed = self.by_id.iter().filter(|(_, query)| query.is_following_set());
         let ids: Vec<_> = followed.map(|(&id, _)| id).collect();
+        if self.has_cached_files {
+            self.needs_file_space = true;
+            for id in ids {
+                self.end_subscription(id);
+                self.schedule_retry(id, Duration::ZERO, LIST_BACKOFF_MAX);
+            }
+            return self.reload_sets(log);
+        }
         // A download that gave way to its own next page would never end.
         let scope = match self.reserve.is_full() {
             // Only the reserve or an index lacks space, and a closed set may be the next one shown.

@@ -70,6 +70,10 @@ pub(crate) struct Queries {
     pub is_reserved_space_exceeded: bool,
     /// See [`crate::Device::take_space_shortage`].
     pub has_storage_shortage: bool,
+    /// Cached attachments may be left, which give way before any shown row.
+    pub has_cached_files: bool,
+    /// A large set has found the disk full, and waits for their space.
+    pub needs_file_space: bool,
     /// See [`crate::Device::defer_eviction`].
     pub is_eviction_deferred: bool,
     /// Neither a write nor maintenance has occurred since the store was opened.
@@ -196,6 +200,8 @@ impl Queries {
             is_reserve_due: true,
             is_reserved_space_exceeded: false,
             has_storage_shortage: false,
+            has_cached_files: false,
+            needs_file_space: false,
             is_eviction_deferred: false,
             last_revision: 0,
             is_starting: true,

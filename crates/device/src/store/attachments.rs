@@ -38,6 +38,7 @@ const PAGE_SIZE: u64 = 16 << 10;
 /// A pending write or an unacknowledged rejection names the file.
 const IS_PINNED: &str = "EXISTS (SELECT 1 FROM uses WHERE uses.hash = files.hash AND uses.state IN ('pending', 'reported'))";
 const IS_CACHED: &str = "state IN ('partial', 'uploaded', 'downloaded')";
+const IS_ERASABLE: &str = "state IN ('partial', 'uploaded', 'downloaded', 'added_again')";
 const IS_UNSENT: &str = "(state = 'due' OR state = 'local'
     AND EXISTS (SELECT 1 FROM uses WHERE uses.hash = files.hash AND uses.state = 'pending'))";
 /// Deleting them moves as many pages through the WAL, which must fit into a part of the reserve.
@@ -300,6 +301,7 @@ impl AttachmentStore {
 
     /// [`Self::delete_chunks`] then frees its space.
     pub fn delete_file(&self, id: FileId) -> Result<(), Error> {
+        self.execute("DELETE FROM uses WHERE mutation_id = 0 AND hash = (SELECT hash FROM files WHERE id = ?)", [id])?;
         self.execute("UPDATE files SET hash = NULL, state = 'deleted' WHERE id = ?", [id]).map(drop)
     }
 
@@ -409,8 +411,23 @@ impl AttachmentStore {
 
     /// The files that the server has and that no write needs.
     pub fn list_erasable_files(&self) -> Result<Vec<AttachmentHash>, Error> {
+        let sql = format!("SELECT hash FROM files WHERE {IS_ERASABLE} AND NOT {IS_PINNED}");
+        self.query_hashes(&sql, [])
+    }
+
+    /// Marks the files that the server has and that a write still needs, each with a use of no write.
+    pub fn defer_erasures(&self) -> Result<(), Error> {
         let sql = format!(
-            "SELECT hash FROM files WHERE ({IS_CACHED} OR state = 'added_again') AND NOT {IS_PINNED}"
+            "INSERT OR IGNORE INTO uses SELECT 0, hash, 'erased', x'' FROM files WHERE {IS_ERASABLE} AND {IS_PINNED}"
+        );
+        self.execute(&sql, []).map(drop)
+    }
+
+    /// The files of [`Self::defer_erasures`] that no write needs any longer.
+    pub fn list_deferred_erasures(&self) -> Result<Vec<AttachmentHash>, Error> {
+        let sql = format!(
+            "SELECT hash FROM files WHERE hash IN (SELECT hash FROM uses WHERE mutation_id = 0)
+            AND +{IS_ERASABLE} AND NOT {IS_PINNED}"
         );
         self.query_hashes(&sql, [])
     }
