@@ -2,6 +2,8 @@
 //!
 //! A caller that waits briefly for the verdicts keeps its queries at one position, and avoids most holds.
 
+use muster_plan::Action;
+
 use crate::registered_query::RegisteredQuery;
 use crate::{MutationId, Overlay, QueryId};
 
@@ -29,6 +31,20 @@ impl Overlay {
         } else {
             0
         }
+    }
+
+    /// The last mutation after `watermark` that writes a row which mutation `id` updates. The rejection of `id` can
+    /// take that row out of a result, and the later verdict can bring it back.
+    pub fn find_dependent_write(
+        &self,
+        id: MutationId,
+        watermark: MutationId,
+    ) -> Option<MutationId> {
+        let writes = self.log.get_mutation(id)?.writes.iter();
+        let updates = writes.filter(|write| write.action == Action::Update);
+        updates
+            .filter_map(|write| self.log.get_write_ids(&write.row, watermark).last().copied())
+            .max()
     }
 
     /// Whether the mutations after `watermark` may bring back a row that the rejection of mutation

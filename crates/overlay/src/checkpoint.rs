@@ -127,6 +127,7 @@ impl Overlay {
                     progress.watermark,
                 ));
                 registered.advance(&self.log, changes, is_exhaustive, progress);
+                registered.awaited_ids.clear();
             }
         }
         self.add_late_targets(rows);
@@ -142,6 +143,7 @@ impl Overlay {
     }
 
     pub(crate) fn apply_verdicts(&mut self, checkpoint: &PreparedCheckpoint) {
+        self.add_loaded_targets();
         self.watermark = checkpoint.watermark;
         self.evidence_version += 1;
         self.reject_mutations(&checkpoint.rejected_ids);

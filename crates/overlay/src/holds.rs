@@ -101,8 +101,13 @@ impl Overlay {
         display.refresh(members, &environment);
         let changes = (&*former, &backup.former_members);
         let transition = display.test_transition(changes, members, &environment, link_ordinal);
+        let (input_hash, watermark) =
+            (display.hash_inputs(&environment), members.progress.watermark);
+        let awaited_ids = &mut self.queries.get_mut(&id)?.awaited_ids;
+        let transition = transition
+            .and_then(|item| item.remove_decided(awaited_ids, watermark, self.log.get_last_id()));
         if transition.is_none() {
-            former.set_trial(Some((display.hash_inputs(&environment), Box::new(display))));
+            former.set_trial(Some((input_hash, Box::new(display))));
         }
         transition
     }

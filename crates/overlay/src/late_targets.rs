@@ -80,6 +80,14 @@ impl Overlay {
         rows.cloned().collect()
     }
 
+    /// Tests the statements on the memberships that were loaded since the last call. That waits until a result
+    /// needs it, because a membership that is loaded later can have a newer copy of a row.
+    pub(crate) fn add_loaded_targets(&mut self) {
+        if let Some(rows) = self.loaded_rows.take() {
+            self.add_late_targets(rows);
+        }
+    }
+
     /// Adds an image of each of `rows` to the mutations whose conditions it passes.
     pub(crate) fn add_late_targets(&mut self, mut rows: Vec<RowId>) {
         let memberships = self.list_memberships();

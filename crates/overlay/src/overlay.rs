@@ -54,6 +54,8 @@ pub struct Overlay {
     published_results: HashMap<QueryId, Arc<QueryResult>>,
     /// The mutations whose late images differ from what `take_late_images` last returned.
     pub(crate) revised_ids: BTreeSet<MutationId>,
+    /// The rows of the loaded memberships on which the pending statements have yet to be tested.
+    pub(crate) loaded_rows: Option<Vec<RowId>>,
     mutation_plans: HashMap<DefinitionId, Arc<BoundMutation>>,
     pub(crate) tables: Tables,
     decode_shared_row: Option<crate::SharedRowDecoder>,
@@ -115,7 +117,7 @@ impl Overlay {
             list_arriving_rows(&registered.query, &self.log, &changes, progress.watermark);
         registered.advance(&self.log, changes, is_exhaustive, progress);
         rows.extend(self.list_decided_rows(progress.watermark));
-        self.add_late_targets(rows);
+        self.loaded_rows.get_or_insert_default().extend(rows);
         self.watermark = self.watermark.max(progress.watermark);
         self.evidence_version += 1;
         Ok(())
@@ -312,6 +314,7 @@ impl Overlay {
             mutation.plan.parameters.len(),
             mutation.parameters.len(),
         )?;
+        self.add_loaded_targets();
         let (plan, expanded) = self.bind_write(mutation);
         let mutation = expanded.as_ref().unwrap_or(mutation);
         let decided_id = self.get_decided_id();
@@ -379,6 +382,7 @@ impl Overlay {
 
     /// Returns `None` if the query has no membership. An unchanged result keeps its `Arc`.
     pub fn get_result(&mut self, id: QueryId) -> Option<Arc<QueryResult>> {
+        self.add_loaded_targets();
         let result = self.get_predicted_result(id)?;
         let Members { query, progress, .. } = self.queries.get(&id)?.members.as_ref()?;
         if let Some(reexecuted) = self.reexecuted_results.get_mut(&id) {

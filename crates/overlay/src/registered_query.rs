@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
+
 use crate::checkpoint::PreparedUpdate;
 use crate::compiled::CompiledQuery;
 use crate::display::{Display, RetainedRows};
 use crate::log::Log;
 use crate::members::{ChangeCounts, MemberChanges, Members, get_root_key};
 use crate::refill::Refill;
+use crate::tables::Key;
 use crate::{MutationId, OverlayError, Progress};
 
 pub(crate) struct RegisteredQuery {
@@ -24,6 +27,8 @@ pub(crate) struct RegisteredQuery {
     is_refill_changed: bool,
     /// The evidence version at which no membership had a further row for a refill.
     pub exhausted_version: Option<u64>,
+    /// For each shown root that holds the query, the last mutation when a checkpoint first removed it.
+    pub awaited_ids: HashMap<Key, MutationId>,
 }
 
 /// What [`RegisteredQuery::end_trial`] restores.
@@ -54,6 +59,7 @@ impl RegisteredQuery {
             is_partial: false,
             is_refill_changed: false,
             exhausted_version: None,
+            awaited_ids: HashMap::default(),
         }
     }
 

@@ -22,6 +22,7 @@ impl Overlay {
         shown: ShownWrites,
         mut read_result: impl FnMut(&mut Self),
     ) -> Option<()> {
+        self.add_loaded_targets();
         let registered = self.queries.get_mut(&id)?;
         let display = registered.take_display(&self.log)?;
         registered.display.insert(display).assume_estimates_shown(shown.decided_id);

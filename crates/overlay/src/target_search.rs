@@ -114,6 +114,7 @@ impl Overlay {
         entry_keys: &[Vec<u8>],
         entries: &[Bytes],
     ) -> Result<(), OverlayError> {
+        self.add_loaded_targets();
         let registered = self.queries.get_mut(&id).ok_or(OverlayError::UnknownQuery(id))?;
         let &Members { is_exhaustive, progress, .. } =
             registered.members.as_ref().ok_or(OverlayError::NoMembership(id))?;

@@ -43,6 +43,8 @@ pub(super) struct StagedCheckpoint {
     received_at: Duration,
     /// The mutation whose verdict the merge waits for, and the deadline of that wait.
     awaited_verdict: Option<(MutationId, Duration)>,
+    /// The last [`muster_overlay::Overlay::find_dependent_write`] of `rejections` when they arrived, or 0.
+    dependent_id: MutationId,
 }
 
 impl StagedCheckpoint {
@@ -76,6 +78,7 @@ impl Queries {
             self.close_link();
             return Ok(());
         }
+        let mut dependent_id = connection.staged.as_ref().map_or(0, |staged| staged.dependent_id);
         let (mut rejections, received_at, mut awaited_verdict) = match connection.staged.take() {
             Some(staged) if watermark < staged.watermark => {
                 return Err(ReceiveError::WatermarkDecreased);
@@ -85,7 +88,10 @@ impl Queries {
                 if staged.position.epoch != checkpoint.position.epoch {
                     self.ordinals.assign_ordinal(staged.position);
                 }
-                (staged.rejections, staged.received_at, staged.awaited_verdict)
+                // The large sets get their time to follow a verdict that the rejections have waited for.
+                let has_waited = (staged.watermark + 1..=watermark).contains(&staged.dependent_id);
+                let received_at = if has_waited { self.now.monotonic } else { staged.received_at };
+                (staged.rejections, received_at, staged.awaited_verdict)
             }
             None => (BTreeMap::new(), self.now.monotonic, None),
         };
@@ -97,9 +103,11 @@ impl Queries {
         let mut is_ambiguous = false;
         for rejection in checkpoint.rejections {
             let Some(id) = log.find_rejected_id(&rejection) else { continue };
-            is_ambiguous |= rejections.insert(id, rejection).is_none()
-                && id > decided_id
-                && self.overlay.may_restore_rollback(id, watermark);
+            if rejections.insert(id, rejection).is_none() && id > decided_id {
+                is_ambiguous |= self.overlay.may_restore_rollback(id, watermark);
+                dependent_id =
+                    dependent_id.max(self.overlay.find_dependent_write(id, watermark).unwrap_or(0));
+            }
         }
 
         let mut query_ids = BTreeSet::new();
@@ -124,8 +132,9 @@ impl Queries {
         for (id, query) in &mut self.by_id {
             query.is_current &= query_ids.contains(id) || query.working_set.is_some();
         }
-        let awaited_sets = self
+        let mut awaited_sets = self
             .find_sets_to_correct(rejections.range(decided_id + 1..).map(|rejection| *rejection.0));
+        awaited_sets.values_mut().for_each(|id| *id = dependent_id.min(watermark).max(*id));
         let Checkpoint { position, time_ms, .. } = checkpoint;
         self.record_node_time(time_ms);
         if let Some(connection) = &mut self.connection {
@@ -139,6 +148,7 @@ impl Queries {
                 awaited_sets,
                 received_at,
                 awaited_verdict,
+                dependent_id,
             });
             self.has_set_work |= connection.set_inbox.is_waiting();
         }
@@ -176,7 +186,22 @@ impl Queries {
         sets
     }
 
+    /// A rejection waits beyond the deadline for the verdict on a later write to its row, so that
+    /// both apply together. A blocked write can wait for hours, and would keep every query `stale`.
+    fn extend_rollback_wait(&mut self, log: &WriteLog) {
+        let staged = self.connection.as_mut().and_then(|connection| connection.staged.as_mut());
+        let Some(staged) = staged.filter(|staged| staged.get_deadline() <= self.now.monotonic)
+        else {
+            return;
+        };
+        let id = staged.dependent_id.min(log.get_last_pushable_id());
+        if id > staged.watermark && log.get_blocked_write().is_none() {
+            staged.awaited_verdict = Some((id, self.now.monotonic + VERDICT_TIMEOUT));
+        }
+    }
+
     pub fn store_checkpoint_if_ready(&mut self, log: &mut WriteLog) {
+        self.extend_rollback_wait(log);
         let is_corrected = |(id, rejected_id): (&QueryId, &MutationId)| {
             let subscription = self.by_id.get(id).and_then(|query| query.subscription.as_ref());
             subscription.is_none_or(|subscription| {

@@ -160,6 +160,27 @@ fn a_job_that_was_already_mine_stays_when_only_its_claim_is_rejected() {
 }
 
 #[test]
+fn a_rejected_claim_waits_for_the_late_verdict_on_an_edit_of_its_job() {
+    for_each_source(|source| {
+        let mut backend = Backend::start(source, 1, &["my_jobs", "unassigned_jobs"]);
+        backend.mutate("claim_job", 0);
+        backend.mutate("edit_job", 0);
+        backend.clear_history();
+        backend.assign_job(0, OTHER_TECHNICIAN_ID);
+        backend.run_mutation(false);
+        for _ in 0..5 {
+            backend.send_checkpoint();
+            backend.script.advance_time(SECOND);
+        }
+        backend.assign_job(0, TECHNICIAN_ID);
+        backend.run_mutation(true);
+        backend.send_checkpoint();
+        assert_eq!(backend.get_history("my_jobs"), ["0* 1", "0 1"]);
+        assert!(backend.script.events.iter().any(|event| matches!(event, Event::Rejection(_))));
+    });
+}
+
+#[test]
 fn a_query_that_is_behind_a_rejection_keeps_the_rows_that_no_write_concerns() {
     for_each_source(|source| {
         let mut backend = Backend::start(source, 2, &["my_jobs", "assigned_jobs"]);

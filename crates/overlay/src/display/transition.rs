@@ -15,7 +15,7 @@ use crate::query_rows::QueryRows;
 use crate::rollbacks::Rollbacks;
 use crate::row_state::Phase;
 use crate::tables::{Key, RowId};
-use crate::{QueryResult, Row};
+use crate::{MutationId, QueryResult, Row};
 
 /// What a checkpoint would do to a result, if some of that has no proof.
 pub(crate) struct Transition {
@@ -24,6 +24,25 @@ pub(crate) struct Transition {
     /// The members that would be shown, and that a hold must not lack: those that are shown now, and
     /// those that a rollback brings back.
     confirmed_keys: Vec<Key>,
+}
+
+impl Transition {
+    /// Drops each shown root that is still gone after the verdicts on the writes that were pending when it first
+    /// left. A later write was made after that change, so it holds no query for it. `awaited_ids` has the last
+    /// of those writes for each root, and gets `last_id` for a new one. Returns `None` if no guess remains.
+    pub fn remove_decided(
+        mut self,
+        awaited_ids: &mut HashMap<Key, MutationId>,
+        watermark: MutationId,
+        last_id: MutationId,
+    ) -> Option<Self> {
+        let shown = self.guesses.iter().filter(|(_, was_shown)| *was_shown);
+        *awaited_ids = shown
+            .map(|(key, _)| (key.clone(), awaited_ids.get(key).copied().unwrap_or(last_id)))
+            .collect();
+        self.guesses.retain(|(key, _)| awaited_ids.get(key).is_none_or(|&id| id > watermark));
+        (!self.guesses.is_empty()).then_some(self)
+    }
 }
 
 /// One query before and after a checkpoint.

@@ -47,6 +47,24 @@ fn task_of_a_reassigned_job_leaves_during_a_claim_if_no_link_has_changed() {
     }
 }
 
+#[test]
+fn hold_ends_with_the_writes_that_were_pending_when_it_began() {
+    let sql = format!("SELECT id FROM job_tasks WHERE job_id IN (SELECT id {OPEN_JOBS})");
+    let mut wicklow = create_wicklow(&[("tasks", &sql)]);
+    wicklow.put_job(3, json!({"technician_id": null, "status": "unassigned"}));
+    wicklow.mutate("claim_job", create_job_arguments(2));
+    wicklow.put_job(4, json!({"technician_id": 2}));
+    wicklow.put_task(11, 4);
+    wicklow.synchronize();
+    wicklow.mutate("claim_job", create_job_arguments(3));
+    wicklow.synchronize();
+    assert_eq!((wicklow.is_held("tasks"), wicklow.get_ids("tasks")), (true, json!([11])));
+    wicklow.decide_mutation(false);
+    wicklow.synchronize();
+    assert_eq!((wicklow.is_held("tasks"), wicklow.get_ids("tasks")), (false, json!([])));
+    assert!(wicklow.get_result("tasks").is_awaiting_confirmation);
+}
+
 /// The device gets the same messages whether the job is its own already or somebody else's.
 #[test]
 fn job_leaves_with_its_rejected_claim_and_the_list_awaits_the_verdict_on_its_start() {

@@ -69,6 +69,8 @@ pub struct History {
     /// Each value that another writer has changed, with the index in `versions` of the change.
     foreign_cells: Vec<(Cell, usize)>,
     shown: BTreeMap<QueryId, Shown>,
+    /// For each query, the version and the last write of each checkpoint that has held it since it last advanced.
+    withheld: BTreeMap<QueryId, Vec<(usize, MutationId)>>,
     /// As of the previous step.
     previous_writes: Writes,
     /// This step is a restart.
@@ -99,6 +101,7 @@ impl History {
             has_foreign_change: false,
             foreign_cells: Vec::new(),
             shown: BTreeMap::new(),
+            withheld: BTreeMap::new(),
             previous_writes: Writes::default(),
             is_restarted: false,
             trace: None,

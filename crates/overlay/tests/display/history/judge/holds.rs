@@ -6,8 +6,36 @@ use muster_overlay::RowList;
 use muster_plan::Output;
 
 use super::{Case, Rule, Violation, get_limit};
+use crate::history::History;
+
+impl History {
+    /// Call it after each step is judged.
+    pub(super) fn record_holds(&mut self) {
+        let version = self.checkpoint_versions[self.device.ordinal as usize];
+        for (&id, query) in &self.device.queries {
+            let checkpoints = self.withheld.entry(id).or_default();
+            if query.confirmed.iter().all(|item| item.progress.ordinal == self.device.ordinal) {
+                checkpoints.clear();
+            } else if query.is_held && checkpoints.last().is_none_or(|last| last.0 != version) {
+                checkpoints.push((version, self.device.mutations.len() as u64));
+            }
+        }
+    }
+}
 
 impl Case<'_> {
+    /// Whether a checkpoint that held the query lacked the row `key`, and the membership lacks it after the
+    /// verdicts on all writes of that time. Only a write that was made after it had left can then bring it back.
+    pub(super) fn has_left_during_hold(&self, key: &[u8]) -> bool {
+        let mut checkpoints = self.history.withheld.get(&self.id).into_iter().flatten();
+        checkpoints.any(|(version, last_id)| {
+            let (entries, _) = self.query.fetch_entries(&self.history.versions[*version].database);
+            *last_id <= self.confirmed.progress.watermark
+                && !entries.contains_key(key)
+                && !self.confirmed.entries.contains_key(key)
+        })
+    }
+
     pub(super) fn check_hold(&self) -> Result<(), Violation> {
         if !self.query.is_held {
             return Ok(());

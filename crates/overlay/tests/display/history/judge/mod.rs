@@ -65,6 +65,7 @@ pub struct Violation {
 /// One result at one step.
 struct Case<'a> {
     history: &'a History,
+    id: QueryId,
     query: &'a TestQuery,
     confirmed: &'a Confirmed,
     result: &'a QueryResult,
@@ -169,6 +170,7 @@ impl History {
                 truths.entry(version).or_insert_with(|| self.compute_truth(version, &writes, None));
             let case = Case {
                 history: self,
+                id,
                 query,
                 confirmed,
                 result,
@@ -231,6 +233,7 @@ impl History {
                 .map_or(0, |old| old.member_keys.iter().filter(|key| is_lost(key)).count());
             self.shown.insert(id, shown);
         }
+        self.record_holds();
         (self.previous_writes, self.is_restarted) = (writes, false);
         self.judge_fork()
     }

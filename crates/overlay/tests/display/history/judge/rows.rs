@@ -225,7 +225,7 @@ impl Case<'_> {
             && !self.truth.is_undefined
             && is_expected(previous.version, old_writes)
             && (self.version + 1..=newest_version).all(|version| is_expected(version, self.writes));
-        if !is_expected_throughout {
+        if !is_expected_throughout || self.has_left_during_hold(key) {
             return Ok(());
         }
         // A checkpoint can be held, but a rollback cannot wait.
