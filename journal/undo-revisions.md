@@ -12,3 +12,9 @@ empty one was enough there. A retained row is different: it is stored as it was 
 
 The states are restored lazily, whenever a result starts from stored rows and the log has their write as undone. A checkpoint can also put
 a write's values into a retained row, when the row leaves its membership. The state is then the last confirmed entry.
+
+The random histories compare a copy of the device that makes and undoes writes with one that never makes them. The first version failed 21 of
+2,000 histories: it attributed a checkpoint's changes to the last write, whatever that wrote. If a checkpoint or an opening falls between the
+write and its undo, a few histories in a thousand still differ in a row's presence before a verdict, because the write has changed what that
+step decided. Replaying the step would need its former memberships. `MUSTER_EXACT_UNDO=1` finds those histories, and
+`undo_after_a_checkpoint_keeps_a_written_row_beyond_the_limit` is one of them, expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** All lists are `stale` during such a wait.
 
-**Test.** `a_rejected_claim_waits_for_the_late_verdict_on_an_edit_of_its_job`.
+**Test.** `a_rejected_claim_waits_for_the_late_verdict_on_an_edit_of_its_job`, and `job_of_a_rejected_claim_stays_while_its_edit_is_blocked`, which is expected to fail.

@@ -30,7 +30,7 @@ def check(cluster, has_trigger):
     device.run_mutation("close_low_jobs", priority=15)
     assert device.get_ids("open_jobs") == [1, 2, 3], device.last_results
     start_index = len(device.events)
-    device.subscriptions = dict.fromkeys(["open_jobs", "my_jobs"] if has_trigger else ["my_jobs", "open_jobs"], {})
+    device.subscriptions = {name: {} for name in (["open_jobs", "my_jobs"] if has_trigger else ["my_jobs", "open_jobs"])}
     device.restart("--offline")
     device.wait_until_idle()
     offline_rows = device.get_rows("my_jobs")

@@ -1,4 +1,4 @@
-"""A pending statement that matches over 100,000 rows of a large set is not shown, and the result says that it is incomplete.
+"""P3: a pending statement that matches over 100,000 rows of a large set is shown. A result that lacks it says that it is incomplete.
 
 Control: the statement matches 100 rows, and is shown.
 """
@@ -22,6 +22,7 @@ def check_skipped_statement(cluster: Cluster) -> None:
                         f"after {step}, the result is {result}")
 
     device.run_mutation("restock", last_id=MATCH_COUNT)
+    pending_rows = device.get_rows("stocked_items")
     require_result("the write", [], False)
     device.restart("--offline")
     device.wait_for_status("stocked_items", "stale")
@@ -29,6 +30,8 @@ def check_skipped_statement(cluster: Cluster) -> None:
     device.set_online(True)
     wait_until(lambda: device.last_results["stocked_items"]["watermark"] == 1, "the set has the write")
     require_result("the verdict", [{"id": MATCH_COUNT - offset, "amount": 1} for offset in (0, 1)], True)
+    require_promise(pending_rows == device.get_rows("stocked_items"), f"the pending statement is not shown: the result had {pending_rows}")
 
 
-run_reproducer(lambda cluster, has_trigger: check_skipped_statement(cluster) if has_trigger else check_statements(cluster, 100))
+run_reproducer(lambda cluster, has_trigger: check_skipped_statement(cluster) if has_trigger else check_statements(cluster, 100),
+               known_failure="the pending statement is not shown")

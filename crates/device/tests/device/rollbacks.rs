@@ -13,6 +13,12 @@ fn assert_is_settled(result: &QueryResult) {
     assert!(result.is_complete && !result.is_awaiting_confirmation, "{result:?}");
 }
 
+fn block_write(backend: &mut Backend, sequence: u64) {
+    let cursor = backend.script.get_cursor(0, sequence);
+    let wait = Wait { cursor, code: "55P03".into(), reason: "locked".into() };
+    backend.script.receive(ServerMessage::PushReply(PushReply::Waiting(wait)));
+}
+
 #[test]
 fn a_query_that_was_closed_during_a_rejected_claim_does_not_show_the_job() {
     for_each_source(|source| {
@@ -159,25 +165,36 @@ fn a_job_that_was_already_mine_stays_when_only_its_claim_is_rejected() {
     });
 }
 
+fn check_late_verdict_after_rejected_claim(source: Source, is_blocked: bool) {
+    let mut backend = Backend::start(source, 1, &["my_jobs", "unassigned_jobs"]);
+    backend.mutate("claim_job", 0);
+    backend.mutate("edit_job", 0);
+    backend.clear_history();
+    backend.assign_job(0, OTHER_TECHNICIAN_ID);
+    backend.run_mutation(false);
+    if is_blocked {
+        block_write(&mut backend, 2);
+    }
+    for _ in 0..5 {
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND);
+    }
+    backend.assign_job(0, TECHNICIAN_ID);
+    backend.run_mutation(true);
+    backend.send_checkpoint();
+    assert!(backend.script.events.iter().any(|event| matches!(event, Event::Rejection(_))));
+    assert_eq!(backend.get_history("my_jobs"), ["0* 1", "0 1"], "the job has left and returned");
+}
+
 #[test]
 fn a_rejected_claim_waits_for_the_late_verdict_on_an_edit_of_its_job() {
-    for_each_source(|source| {
-        let mut backend = Backend::start(source, 1, &["my_jobs", "unassigned_jobs"]);
-        backend.mutate("claim_job", 0);
-        backend.mutate("edit_job", 0);
-        backend.clear_history();
-        backend.assign_job(0, OTHER_TECHNICIAN_ID);
-        backend.run_mutation(false);
-        for _ in 0..5 {
-            backend.send_checkpoint();
-            backend.script.advance_time(SECOND);
-        }
-        backend.assign_job(0, TECHNICIAN_ID);
-        backend.run_mutation(true);
-        backend.send_checkpoint();
-        assert_eq!(backend.get_history("my_jobs"), ["0* 1", "0 1"]);
-        assert!(backend.script.events.iter().any(|event| matches!(event, Event::Rejection(_))));
-    });
+    for_each_source(|source| check_late_verdict_after_rejected_claim(source, false));
+}
+
+#[test]
+#[should_panic(expected = "the job has left and returned")]
+fn job_of_a_rejected_claim_stays_while_its_edit_is_blocked() {
+    check_late_verdict_after_rejected_claim(Source::List, true);
 }
 
 #[test]
@@ -278,8 +295,10 @@ fn a_restart_shows_no_value_of_a_chain_of_rejected_writes() {
     let title = get_title(&backend);
     (0..2).for_each(|_| backend.mutate("edit_job", 1));
     backend.assign_job(1, OTHER_TECHNICIAN_ID);
-    for next_write in [Some("schedule_job"), None] {
+    for (sequence, next_write) in [(2, Some("schedule_job")), (3, None)] {
         backend.run_mutation(false);
+        // A rejection waits for the next write to its row, unless that is blocked.
+        block_write(&mut backend, sequence);
         backend.send_checkpoint();
         backend.script.advance_time(SECOND * 2);
         next_write.into_iter().for_each(|name| backend.mutate(name, 1));
