@@ -78,6 +78,8 @@ pub(crate) struct Query {
     pub error: Option<String>,
     /// The last checkpoint of this connection that could name the query has done so.
     pub is_current: bool,
+    /// The last checkpoint of which a re-executed result has lacked no commit.
+    pub complete_checkpoint: Option<CheckpointRecord>,
     /// `current_until` is from the connection before a redirect, and the next has not confirmed it yet.
     pub is_moving: bool,
     /// When the membership becomes older than [`CURRENT_AGE_MAX`]. `None` after that timeout.
@@ -173,6 +175,7 @@ impl Query {
             retry_at: None,
             error: None,
             is_current: false,
+            complete_checkpoint: None,
             is_moving: false,
             current_until: None,
             unsaved_duration: Duration::ZERO,

@@ -25,6 +25,7 @@ const SESSION_SETTINGS: &str = "
     SET idle_session_timeout = 0;
     SET statement_timeout = 0;
     SET lock_timeout = 0;
+    SET default_transaction_isolation = 'read committed';
     SET synchronous_commit = local;
     SET tcp_keepalives_idle = 30;
     SET tcp_keepalives_interval = 10;
@@ -69,6 +70,8 @@ pub(crate) struct DatabaseSession {
     statements: HashMap<String, Statement>,
     has_application_path: bool,
     has_column_version: bool,
+    /// A write on this session can fail to serialize.
+    pub has_snapshot_isolation: bool,
     /// Restores the role and the settings with which the session began.
     reset_sql: String,
 }
@@ -101,6 +104,7 @@ impl DatabaseSession {
             statements: HashMap::default(),
             has_application_path: false,
             has_column_version: false,
+            has_snapshot_isolation: false,
         })
     }
 
@@ -110,7 +114,8 @@ impl DatabaseSession {
         primary: &Primary,
         settings: &str,
     ) -> Result<Self, Error> {
-        let session = Self::new(connector.open(&primary.endpoint).await?, settings).await?;
+        let connection = connector.open_with_default_isolation(&primary.endpoint).await?;
+        let session = Self::new(connection, settings).await?;
         if session.epoch != primary.epoch {
             return Err(Error::Interrupted(format!("{} has restarted", primary.endpoint)));
         }
@@ -154,12 +159,18 @@ impl DatabaseSession {
 
     /// Reads `muster.column_version` once, for `muster.check_column_version`. Only the first reset sets it:
     /// no function of the application has run before, so each new session can apply one write.
-    pub async fn record_column_version(&mut self) -> Result<(), Error> {
+    /// It also sets `muster.write_isolation` to the database's default level.
+    pub async fn prepare_for_writes(&mut self) -> Result<(), Error> {
         if !self.has_column_version {
-            let sql = "SELECT muster.read_column_version()";
+            let sql = "SELECT muster.read_column_version(), set_config('muster.write_isolation', (
+                SELECT replace(reset_val, 'read uncommitted', 'read committed') FROM pg_settings
+                WHERE name = 'default_transaction_isolation'), false)";
             let row = self.get_client().query_typed_one(sql, &[]).await?;
-            self.reset_sql +=
-                &format!("; SET muster.column_version = {}", quote_literal(row.get(0)));
+            let [version, isolation] = [0, 1].map(|column| quote_literal(row.get(column)));
+            self.reset_sql += &format!(
+                "; SET muster.column_version = {version}; SET muster.write_isolation = {isolation}"
+            );
+            self.has_snapshot_isolation = row.get::<_, &str>(1) != "read committed";
             self.has_column_version = true;
         }
         Ok(())

@@ -95,9 +95,7 @@ pub(crate) struct Queries {
     /// The keys of the queries that have closed, and that the store still has as open.
     closed_keys: Vec<String>,
     /// The keys and last results of the queries that have closed last, newest first.
-    closed_results: Vec<(String, Arc<crate::QueryResult>)>,
-    /// A re-executed query has closed since the start.
-    has_closed_reexecuted_query: bool,
+    closed_results: Vec<shown_positions::ClosedResult>,
     /// By the key of the closed query.
     closed_memberships: BTreeMap<String, ClosedQueryMembership>,
     /// A query has opened, closed or advanced since `evidence` was chosen.
@@ -189,7 +187,6 @@ impl Queries {
             next_query_id: 1,
             closed_keys: Vec::new(),
             closed_results: Vec::new(),
-            has_closed_reexecuted_query: false,
             closed_memberships: BTreeMap::new(),
             is_evidence_outdated: false,
             indexes: HashMap::default(),

@@ -57,19 +57,24 @@ fn may_come_from(argument: &Value, shown: &Value) -> bool {
     }
 }
 
+/// The key of a query, its last result, and the result of [`Queries::find_complete_position`].
+pub(super) type ClosedResult = (String, Arc<QueryResult>, Option<Position>);
+
 impl Queries {
-    /// Whether the rows that `query` shows are those of a re-executed plan.
-    fn is_reexecuted(&self, query: &crate::query::Query) -> bool {
-        let confirmed = self.get_source(query).confirmed.as_ref();
-        confirmed.is_some_and(|confirmed| confirmed.binding.plan.reexecution.is_some())
+    /// A re-executed result can lack commits from before its checkpoint's position. If `query` shows
+    /// one, this is a position of which it lacks none.
+    fn find_complete_position(&self, query: &crate::query::Query) -> Option<Position> {
+        let source = self.get_source(query);
+        source.confirmed.as_ref()?.binding.plan.reexecution.as_ref()?;
+        Some(source.complete_checkpoint.map(|complete| complete.position).unwrap_or_default())
     }
 
     pub(super) fn record_closed_result(&mut self, id: QueryId, result: Arc<QueryResult>) {
-        self.has_closed_reexecuted_query |= self.is_reexecuted(&self.by_id[&id]);
-        let key = self.by_id[&id].key.clone();
-        self.closed_results.retain(|(closed_key, _)| *closed_key != key);
+        let query = &self.by_id[&id];
+        let (key, complete_position) = (query.key.clone(), self.find_complete_position(query));
+        self.closed_results.retain(|(closed_key, ..)| *closed_key != key);
         self.closed_results.truncate(CLOSED_RESULT_COUNT_MAX - 1);
-        self.closed_results.insert(0, (key, result));
+        self.closed_results.insert(0, (key, result, complete_position));
     }
 
     /// The newest position, unless an open or lately closed result of another epoch has an argument.
@@ -96,15 +101,18 @@ impl Queries {
     /// The LSN of the oldest open or lately closed result, which is at most that of `shown`. It is 0 if
     /// that result has an earlier epoch. An application can compute a version from any of them.
     pub fn find_oldest_lsn(&self, shown: Position) -> u64 {
-        // A re-executed result can lack commits from before its checkpoint's position.
-        let mut shown_queries = self.by_id.values().filter(|query| query.shown.is_some());
-        if self.has_closed_reexecuted_query || shown_queries.any(|query| self.is_reexecuted(query))
-        {
-            return 0;
-        }
-        let positions = self.iter_shown_results().map(|(_, position)| position);
+        let shown_queries = self.by_id.values().filter(|query| query.shown.is_some());
+        let positions = (self.iter_shown_results().map(|(_, position)| position))
+            .chain(shown_queries.filter_map(|query| self.find_complete_position(query)))
+            .chain(self.iter_closed_results().filter_map(|(.., position)| *position));
         let lsns = positions.filter(|position| position.epoch <= shown.epoch);
         lsns.map(|lsn| if lsn.epoch == shown.epoch { lsn.lsn } else { 0 }).fold(shown.lsn, u64::min)
+    }
+
+    fn iter_closed_results(&self) -> impl Iterator<Item = &ClosedResult> {
+        self.closed_results.iter().filter(|(key, ..)| {
+            self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())
+        })
     }
 
     /// The open and lately closed results, with their positions.
@@ -118,10 +126,8 @@ impl Queries {
                 confirmed.map(|confirmed| confirmed.checkpoint.position).or(result.position),
             ))
         });
-        let closed = self.closed_results.iter().filter(|(key, _)| {
-            self.ids_by_key.get(key).is_none_or(|id| self.by_id[id].shown.is_none())
-        });
-        let results = open.chain(closed.map(|(_, result)| (result, result.position)));
+        let closed = self.iter_closed_results().map(|(_, result, _)| (result, result.position));
+        let results = open.chain(closed);
         results.filter_map(|(result, position)| Some((result, position?)))
     }
 }

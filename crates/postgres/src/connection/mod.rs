@@ -104,9 +104,25 @@ impl Connector {
     }
 
     pub async fn open(&self, endpoint: &Endpoint) -> Result<Connection, Error> {
+        self.open_with_option(endpoint, ISOLATION_OPTION).await
+    }
+
+    /// The session begins with the isolation level that the database gives its role.
+    pub async fn open_with_default_isolation(
+        &self,
+        endpoint: &Endpoint,
+    ) -> Result<Connection, Error> {
+        self.open_with_option(endpoint, "").await
+    }
+
+    async fn open_with_option(
+        &self,
+        endpoint: &Endpoint,
+        option: &str,
+    ) -> Result<Connection, Error> {
         run_with_timeout("connecting to PostgreSQL", self.configuration.connect_timeout, async {
             let (socket, local_ip) = self.open_socket(endpoint).await?;
-            self.authenticate(socket, endpoint, local_ip).await
+            self.authenticate(socket, endpoint, local_ip, option).await
         })
         .await
     }
@@ -151,12 +167,13 @@ impl Connector {
         socket: Box<dyn Socket>,
         endpoint: &Endpoint,
         local_ip: IpAddr,
+        option: &str,
     ) -> Result<Connection, Error> {
         let Configuration { user, database, options, application_name, .. } = &self.configuration;
         let mut config = tokio_postgres::Config::new();
         // `open_socket` has negotiated TLS.
         config.ssl_mode(SslMode::Disable).user(user).dbname(database);
-        config.options(format!("{options} {DIRECT_OPTION} {ISOLATION_OPTION}"));
+        config.options(format!("{options} {DIRECT_OPTION} {option}"));
         config.application_name(application_name.as_deref().unwrap_or(APPLICATION_NAME));
         if let Some(password) = self.configuration.get_password(endpoint) {
             config.password(password);

@@ -78,6 +78,7 @@ DECLARE
     -- The states of the applied writes that were not observed.
     unobserved_numbers integer[] := '{}';
     records_commit boolean := false;
+    wait_deadline timestamptz;
     has_short_lock_timeout boolean := false;
 BEGIN
     has_application_code := false;
@@ -149,7 +150,8 @@ BEGIN
                 OR is_exclusive AND (write_checks ?| '{recorded_claims,recorded_arguments,first_claims}') IS TRUE;
             EXIT WHEN is_alone AND index > 1;
             -- A transaction that waits for the earlier writes' locks looks for a deadlock after twice the lock timeout, and must find none.
-            IF index > 1 AND clock_timestamp() > start_time + 0.8 * lock_timeout THEN
+            wait_deadline := coalesce(wait_deadline, clock_timestamp() + 0.8 * lock_timeout);
+            IF index > 1 AND clock_timestamp() > wait_deadline THEN
                 EXIT WHEN is_exclusive;
                 IF NOT has_short_lock_timeout THEN
                     has_short_lock_timeout := true;
@@ -351,6 +353,7 @@ CREATE OR REPLACE PROCEDURE muster.push_writes(
 LANGUAGE plpgsql AS $$
 DECLARE
     checks text[] := $13;
+    isolation text := current_setting('muster.write_isolation', true);
 BEGIN
     IF is_serializable THEN
         COMMIT;
@@ -360,17 +363,27 @@ BEGIN
         PERFORM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, '{}', $10, $11, $12, checks, $14, $15, $16, $17, $18);
         checks[1] := checks[1]::jsonb || jsonb_build_object('trace', coalesce(nullif(current_setting('muster.trace', true), ''), '{}')::jsonb);
         ROLLBACK;
-        PERFORM muster.release_session_state(), muster.set_trace_planning();
+        PERFORM muster.release_session_state();
     END IF;
-    SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
-    FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, checks, $14, $15, $16, $17, $18);
-    IF status = 'needs_checks' THEN
+    LOOP
+        -- The application's code and guards may rely on the database's default level.
+        IF isolation = 'serializable' THEN
+            COMMIT;
+            SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+        ELSIF isolation = 'repeatable read' THEN
+            COMMIT;
+            SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+        END IF;
+        IF is_serializable THEN
+            PERFORM muster.set_trace_planning();
+        END IF;
+        SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
+        FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, checks, $14, $15, $16, $17, $18);
+        EXIT WHEN status <> 'needs_checks';
         ROLLBACK;
         PERFORM muster.release_session_state();
         checks[1] := coalesce(checks[1], '{}')::jsonb || '{"checks_targets": true}';
-        SELECT * INTO status, decided_sequence, examined_ids, commits_alone, has_application_code, execution_time_s
-        FROM muster.apply_push($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, checks, $14, $15, $16, $17, $18);
-    END IF;
+    END LOOP;
     COMMIT;
 END $$;
 

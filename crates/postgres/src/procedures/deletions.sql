@@ -51,11 +51,20 @@ END $$;
 -- Adds the trigger to a row of muster.list_unwatched_tables. Returns false if the role may not, or if the table is in use.
 CREATE OR REPLACE FUNCTION muster.watch_deletions(table_id oid, column_names name[]) RETURNS boolean
 LANGUAGE plpgsql SET lock_timeout = '800ms' AS $$
+DECLARE
+    has_rows boolean := (SELECT relkind = 'r' FROM pg_class WHERE oid = table_id);
 BEGIN
+    -- An update that moves a row to another partition fires no update trigger of that row.
     EXECUTE format(
         'CREATE OR REPLACE TRIGGER muster_deletion AFTER DELETE OR TRUNCATE %s ON %s EXECUTE FUNCTION muster.record_deletion();
          ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER muster_deletion',
-        (SELECT 'OR UPDATE OF ' || string_agg(quote_ident(name), ', ') FROM unnest(column_names) AS name), table_id::regclass);
+        (SELECT 'OR UPDATE OF ' || string_agg(quote_ident(name), ', ') FROM unnest(column_names) AS name WHERE NOT has_rows), table_id::regclass);
+    IF has_rows AND column_names IS NOT NULL THEN
+        EXECUTE format(
+            'CREATE OR REPLACE TRIGGER muster_key_change AFTER UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION muster.record_deletion();
+             ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER muster_key_change',
+            table_id::regclass, (SELECT string_agg(format('OLD.%1$I::text IS DISTINCT FROM NEW.%1$I::text', name), ' OR ') FROM unnest(column_names) AS name));
+    END IF;
     -- It says nothing about the time since an earlier declaration.
     INSERT INTO muster.deletions
     SELECT table_id, muster.format_relation(table_id), NULL, muster.get_microseconds(max(declared_at)) FROM muster.restores HAVING count(*) > 0;

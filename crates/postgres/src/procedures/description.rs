@@ -171,6 +171,10 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
             Some((&*table?.columns[*column].name, find_cast_parameter(expr)? + 1))
         })
         .collect();
+    let element_form = statement.device_form.iter().filter(|_| statement.element_source.is_some());
+    description["element_columns"] = (element_form.flat_map(|form| iter_assignments(form)))
+        .filter_map(|(name, expr)| find_cast_parameter(expr).map(|_| &**name))
+        .collect();
     description["list_arguments"] = describe_list_arguments(plan, statement, &outline);
     description["written_arguments"] = json!(list_written_arguments(plan, &outline));
     description["assigned_parameters"] = describe_assigned_parameters(&outline);

@@ -112,7 +112,7 @@ DECLARE
     known_scopes jsonb;
     divergences jsonb;
 BEGIN
-    SELECT coalesce(jsonb_agg(scope), '[]') INTO divergences FROM muster.possible_skips
+    SELECT coalesce(jsonb_agg(scope || jsonb_build_object('skipped_at_us', muster.get_microseconds(started_at))), '[]') INTO divergences FROM muster.possible_skips
     WHERE (subject, device_id) = (own_subject, device) AND CASE WHEN stream_id = stream THEN sequence >= first_sequence
         ELSE first_sequence = 0 AND muster.get_microseconds(muster.find_commit_time(xmin)) > seen_at_us END;
     FOR diverged IN
@@ -159,7 +159,7 @@ END $$;
 -- The pairs of a guard of the mutation with `state` and one of `divergences` that it can read, or NULL. Each has:
 --   table_id      the table in which an unseen version rejects the write, or 0 for any
 --   is_change     only one that the write changes does
---   is_possible   the divergence is one of muster.possible_skips
+--   skipped_at_us when the write began, if the divergence is one of muster.possible_skips
 --   guard_key, key, mutation, code   the keys of both, if they can show that the rows differ
 CREATE OR REPLACE FUNCTION muster.match_guards(state jsonb, divergences jsonb, has_unshown_guard boolean) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -167,14 +167,14 @@ BEGIN
     RETURN (
         SELECT jsonb_agg(DISTINCT jsonb_build_object(
                 'table_id', CASE kind WHEN 'constraint' THEN 0 ELSE coalesce(guard.table_id, scope.table_id, 0) END,
-                'is_change', is_target IS TRUE OR kind = 'code' AND code IS NULL, 'is_possible', code IS NULL)
+                'is_change', is_target IS TRUE OR kind = 'code' AND code IS NULL, 'skipped_at_us', skipped_at_us)
             || CASE WHEN guard.key -> 'table' = scope.key -> 'table'
                     THEN jsonb_build_object('guard_key', guard.key -> 'parameters', 'key', scope.key -> 'parameters', 'mutation', mutation, 'code', code)
                     ELSE '{}' END)
         FROM jsonb_to_recordset(state -> 'guards') AS guard (
                  kind text, table_id oid, column_name text, key jsonb, codes text[], is_target boolean, is_bound boolean),
              jsonb_to_recordset(divergences) AS scope (
-                 table_id oid, columns jsonb, key jsonb, has_code boolean, mutation text, code text, functions jsonb)
+                 table_id oid, columns jsonb, key jsonb, has_code boolean, mutation text, code text, functions jsonb, skipped_at_us bigint)
         WHERE CASE WHEN scope.table_id IS NULL THEN codes IS NULL
                    ELSE (guard.table_id = scope.table_id) IS NOT FALSE AND (columns ? column_name) IS NOT FALSE AND (code = ANY (codes)) IS NOT FALSE END
           AND CASE
@@ -186,7 +186,7 @@ BEGIN
 END $$;
 
 -- The doubt of a write with the `matches` of muster.match_guards, or NULL. It has the `read_ids` and the `change_ids` of the tables
--- in which it may not read or change an unseen version, and `is_possible` if no divergence is certain.
+-- in which it may not read or change an unseen version, and `is_possible` with the last `skipped_at_us` if no divergence is certain.
 CREATE OR REPLACE FUNCTION muster.find_doubt(matches jsonb, write_arguments text[], basis jsonb, own_subject text, device uuid, stream uuid)
 RETURNS jsonb LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -199,10 +199,11 @@ DECLARE
     read_ids oid[] := '{}';
     change_ids oid[] := '{}';
     is_possible boolean := true;
+    last_skip_us bigint;
 BEGIN
     FOR match IN
         SELECT * FROM jsonb_to_recordset(matches) AS pairs (
-            table_id oid, is_change boolean, is_possible boolean, guard_key jsonb, key jsonb, mutation text, code text)
+            table_id oid, is_change boolean, skipped_at_us bigint, guard_key jsonb, key jsonb, mutation text, code text)
         ORDER BY key IS NOT NULL
     LOOP
         IF match.key IS NOT NULL THEN
@@ -216,9 +217,11 @@ BEGIN
         END IF;
         change_ids := change_ids || match.table_id;
         read_ids := CASE WHEN match.is_change THEN read_ids ELSE read_ids || match.table_id END;
-        is_possible := is_possible AND match.is_possible;
+        is_possible := is_possible AND match.skipped_at_us IS NOT NULL;
+        last_skip_us := greatest(last_skip_us, match.skipped_at_us);
     END LOOP;
-    RETURN CASE WHEN change_ids <> '{}' THEN jsonb_build_object('read_ids', read_ids::text, 'change_ids', change_ids::text, 'is_possible', is_possible) END;
+    RETURN CASE WHEN change_ids <> '{}' THEN jsonb_build_object(
+        'read_ids', read_ids::text, 'change_ids', change_ids::text, 'is_possible', is_possible, 'skipped_at_us', CASE WHEN is_possible THEN last_skip_us END) END;
 END $$;
 
 -- Whether `doubt` forbids an unseen version of the table that the write has read, and perhaps changed.

@@ -8,6 +8,7 @@
 --   start_us     but not before this one: a restore between them may have kept its device from seeing those, also
 --                where they only underlie an older version
 --   branched_at_us  null, or the time after which its history lacks the commits of the backup
+--   declared_xid null, or that of a later restore's declaration. No version after that is the backup's, whatever its clock says.
 --   decided_us   when it was first decided, or null if it was pending
 --   has_seen_time  its device had shown every commit before known_at_us, and only a version that it had shown is older
 -- For a write in doubt, it also has the `doubt` of divergences.sql, the `target_ids` of its statements without a key,

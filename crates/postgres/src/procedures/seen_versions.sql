@@ -96,6 +96,7 @@ CREATE OR REPLACE FUNCTION muster.run_observed_mutation(
 LANGUAGE plpgsql AS $$
 DECLARE
     device uuid := write ->> 'device';
+    start_time timestamptz := clock_timestamp();
     is_traced boolean := checks ? 'trace';
     doubt jsonb := CASE WHEN NOT is_traced THEN checks -> 'doubt' END;
     statements jsonb := coalesce(state -> 'keyed_statements', (SELECT deployed.statements FROM muster.find_mutation(mutation_id) AS deployed WHERE mutation_id = 0));
@@ -149,7 +150,7 @@ BEGIN
             AND muster.is_in_scope(doubt, accessed.table_id, accessed.updated + accessed.deleted > 0)
         THEN
             RAISE USING ERRCODE = 'MU105';
-        ELSIF accessed.updated > accessed.row_count AND accessed.is_read AND NOT is_traced THEN
+        ELSIF accessed.updated > accessed.row_count AND accessed.is_read AND (NOT is_traced OR checks #> '{doubt,is_possible}' = 'true') THEN
             unchecked_ids := unchecked_ids || accessed.table_id;
         ELSIF accessed.updated + accessed.deleted = 0 AND accessed.scans > accessed.target_count THEN
             scanned_ids := scanned_ids || accessed.table_id;
@@ -194,11 +195,11 @@ BEGIN
         PERFORM muster.record_possible_skips(write, (
             SELECT jsonb_agg(jsonb_build_object(
                 'table_id', id, 'functions', CASE WHEN has_change AND mutation_id <> 0 THEN state -> 'undeclared_code' ELSE '[]' END))
-            FROM unnest(scanned_ids) AS id));
+            FROM unnest(scanned_ids) AS id), start_time);
         has_skip := true;
     END IF;
     IF state ? 'inexact_scopes' THEN
-        PERFORM muster.record_possible_skips(write, state -> 'inexact_scopes');
+        PERFORM muster.record_possible_skips(write, state -> 'inexact_scopes', start_time);
         has_skip := true;
     END IF;
     has_skip := has_skip OR state ? 'may_skip' AND current_setting('muster.has_skipped', true) = 'on';

@@ -5,7 +5,7 @@
 -- A skip counts as a rejection with the code `skipped`. A write is a *possible skip* if nothing can show that:
 --   a statement may leave out any rows (`inexact_scopes`);
 --   it has undeclared code, and reads a table of which it changes no row. The scope then has the `functions` that did.
--- That is common without any conflict, so it rejects no write for a version of the device's own.
+-- That is common without any conflict, so it rejects no write for a version of the device's own, or one that is newer than the skip.
 
 -- The columns that `statements` may fail to change. One that they only compare counts if a trigger can assign it.
 CREATE OR REPLACE FUNCTION muster.list_skippable_columns(statements jsonb) RETURNS TABLE (table_id oid, column_name text)
@@ -66,12 +66,21 @@ BEGIN
     ON CONFLICT (subject, device_id, stream_id, sequence) DO UPDATE SET effect = old.effect || excluded.effect;
 END $$;
 
-CREATE OR REPLACE FUNCTION muster.record_possible_skips(write jsonb, scopes jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.record_possible_skips(write jsonb, scopes jsonb, start_time timestamptz) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO muster.possible_skips
-    SELECT write ->> 'subject', (write ->> 'device')::uuid, sha256(convert_to(scope::text, 'UTF8')), scope, (write ->> 'stream_id')::uuid, (write -> 'sequence')::bigint
+    SELECT write ->> 'subject', (write ->> 'device')::uuid, sha256(convert_to(scope::text, 'UTF8')), scope, (write ->> 'stream_id')::uuid, (write -> 'sequence')::bigint, start_time
     FROM jsonb_array_elements(scopes) AS scope
-    ON CONFLICT (subject, device_id, scope_hash) DO UPDATE SET stream_id = excluded.stream_id, sequence = excluded.sequence;
+    ON CONFLICT (subject, device_id, scope_hash) DO UPDATE SET stream_id = excluded.stream_id, sequence = excluded.sequence, started_at = excluded.started_at;
+END $$;
+
+-- The length of the longest of the statement's `list_arguments`, or 1 without one.
+CREATE OR REPLACE FUNCTION muster.count_elements(statement jsonb, arguments text[]) RETURNS integer LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(max(CASE WHEN member -> 'is_json' = 'false' THEN cardinality(argument::text[])
+                                 WHEN json_typeof(argument::json) = 'array' THEN json_array_length(argument::json) END), 1)
+        FROM jsonb_array_elements(statement -> 'list_arguments') AS member, LATERAL (SELECT arguments[(member -> 'number')::integer]) AS a (argument));
 END $$;
 
 -- The result of muster.describe_skip, or NULL unless a statement has changed fewer rows than its `list_arguments` have elements, or none
@@ -88,10 +97,7 @@ BEGIN
     FOR statement, row_count IN
         SELECT * FROM ROWS FROM (jsonb_path_query(mutation.statements, '$[*] ? (exists (@.skippable_columns[*]))'), unnest(row_counts))
     LOOP
-        CONTINUE WHEN row_count >= (
-            SELECT coalesce(max(CASE WHEN member -> 'is_json' = 'false' THEN cardinality(argument::text[])
-                                     WHEN json_typeof(argument::json) = 'array' THEN json_array_length(argument::json) END), 1)
-            FROM jsonb_array_elements(statement -> 'list_arguments') AS member, LATERAL (SELECT arguments[(member -> 'number')::integer]) AS a (argument));
+        CONTINUE WHEN row_count >= muster.count_elements(statement, arguments);
         CONTINUE WHEN NOT EXISTS (SELECT FROM muster.list_skippable_columns(jsonb_build_array(statement))
                                   JOIN muster.list_compared_columns(muster.get_cached_outlines()) USING (table_id, column_name));
         is_skip := true;

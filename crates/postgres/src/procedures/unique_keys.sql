@@ -85,7 +85,12 @@ DECLARE
 BEGIN
     PERFORM muster.check_node_role();
     key_columns := CASE WHEN inserted_count > 0 THEN muster.list_reissuable_columns(table_id, lost_write) ELSE '{}' END;
-    IF key_columns = '{}' THEN
+    -- The elements of an argument give the keys, unless a trigger replaces them or adds rows.
+    IF key_columns = '{}' OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 7 = 7) AND inserted_count <= (
+        SELECT sum(muster.count_elements(statement, arguments)) FROM jsonb_array_elements(statements) AS statement
+        WHERE to_regclass(statement ->> 'table') IN (table_id, pg_partition_root(table_id)) AND statement ->> 'action' = 'Insert'
+        HAVING bool_and((statement -> 'element_columns' ?& key_columns::text[]) IS TRUE))
+    THEN
         RETURN true;
     END IF;
     -- A trigger can replace a value, so the rows are read. A visible version whose transaction is running is this one's.

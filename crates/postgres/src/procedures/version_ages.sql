@@ -59,6 +59,11 @@ BEGIN
         'device', device, 'decided_us', decided_us, 'earliest_us', earliest_us, 'has_seen_time', checks ? 'has_seen_time',
         'start_us', greatest(coalesce(muster.get_epoch_time(own_epoch), muster.get_empty_basis()), (
             SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores WHERE muster.get_microseconds(declared_at) < earliest_us)),
+        'declared_xid', (
+            SELECT min(muster.extend_xid(restores.xmin)) FROM muster.restores
+            WHERE epoch <> own_epoch AND muster.find_commit_time(restores.xmin) IS NOT NULL AND (
+                epoch IN (SELECT epoch FROM muster.epochs WHERE started_at = pg_postmaster_start_time() AND 'muster.epochs'::regclass = ANY (object_ids))
+                OR muster.extend_xid(restores.xmin) >= (SELECT max(next_xid) FROM muster.clock_marks AS marks WHERE marks.epoch = own_epoch AND marks.xmin = own_xid))),
         'branched_at_us', (
             SELECT min(branched_at_us) FROM muster.lost_branches
             WHERE CASE WHEN own_epoch IS NULL THEN muster.get_epoch_time(first_epoch) < coalesce(decided_us, earliest_us)
@@ -99,7 +104,9 @@ RETURNS bigint LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan 
 BEGIN
     IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write -> 'branched_at_us' = 'null'
         OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
+           AND (muster.is_xid_before(row_xid, (lost_write ->> 'declared_xid')::bigint) IS NOT FALSE OR muster.find_commit_time(row_xid) IS NULL)
         OR lost_write ? 'own_changes' AND muster.is_own_seen_version(row_xid, table_id, lost_write)
+        OR muster.get_microseconds(muster.find_commit_time(row_xid)) > (lost_write #>> '{doubt,skipped_at_us}')::bigint
     THEN
         RETURN muster.get_empty_basis();
     END IF;

@@ -179,7 +179,6 @@ impl<'a> Call<'a> {
         let sql = format!(
             "CALL muster.push_writes({PARAMETERS_SQL}, $19, NULL, NULL, NULL, NULL, NULL, NULL)"
         );
-        session.record_column_version().await?;
         let statement = session.prepare(&sql).await?;
         let mutation_ids = || writes.mutation_ids.iter().flatten();
         let expects_code = {

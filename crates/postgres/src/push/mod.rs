@@ -160,7 +160,9 @@ async fn run_attempts(
     session: &mut DatabaseSession,
 ) -> Result<TransactionResult, Error> {
     let call = Call::new(transaction, &shared.options);
-    let mut attempts = Attempts::new(transaction.get_range().len(), transaction.is_serializable());
+    session.prepare_for_writes().await?;
+    let is_serializable = transaction.is_serializable() || session.has_snapshot_isolation;
+    let mut attempts = Attempts::new(transaction.get_range().len(), is_serializable);
     let mut cancels_lock_waits = false;
     loop {
         if cancels_lock_waits {

@@ -60,7 +60,7 @@ pub(super) async fn keep_sessions_warm(
 async fn warm_session(shared: &Shared, mutation_ids: &[i64]) -> Result<(), Error> {
     let warm = async move |session: &mut DatabaseSession, lease: &Lease| {
         lease.set_time_slice(STATEMENT_TIMEOUT);
-        session.record_column_version().await?;
+        session.prepare_for_writes().await?;
         let statement = session.prepare("SELECT muster.warm_session($1)").await?;
         session.get_client().execute(&statement, &[&mutation_ids]).await?;
         Ok(())

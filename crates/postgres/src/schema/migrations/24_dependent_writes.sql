@@ -19,6 +19,7 @@ CREATE TABLE muster.possible_skips (
     scope      jsonb NOT NULL,
     stream_id  uuid NOT NULL,
     sequence   bigint NOT NULL,
+    started_at timestamptz NOT NULL,
     PRIMARY KEY (subject, device_id, scope_hash)
 );
 
@@ -32,6 +33,10 @@ CREATE TABLE muster.rejected_scopes (
     sequence  bigint NOT NULL,
     PRIMARY KEY (subject, device_id, mutation)
 );
+
+-- That of the server on which the restore was declared.
+ALTER TABLE muster.restores ADD epoch bigint;
+ALTER TABLE muster.restores ALTER epoch SET DEFAULT muster.get_epoch();
 
 CREATE INDEX ON muster.write_effects (subject, device_id, stream_id, sequence) WHERE effect ? 'skipped_write';
 
