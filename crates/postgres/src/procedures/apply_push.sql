@@ -38,6 +38,8 @@ DECLARE
     -- Per element of `examined_ids`.
     states jsonb[];
     code_version text;
+    -- Only the application's functions keep the types of columns.
+    column_version text;
     has_claims boolean := false;
     row_security text;
     -- Of the present write.
@@ -123,6 +125,9 @@ BEGIN
                 state := muster.get_state(mutation_id);
                 IF state ? 'code_version' AND (write_count > 1 OR (basis -> 'first_sequence')::bigint < first_sequence) THEN
                     code_version := coalesce(code_version, muster.get_code_version());
+                    IF column_version IS NULL AND state ? 'has_code' THEN
+                        column_version := (muster.get_table_versions())[1];
+                    END IF;
                     IF state ->> 'code_version' <> code_version THEN
                         DISCARD PLANS;
                         state := muster.get_state(mutation_id);
@@ -337,7 +342,9 @@ BEGIN
         END IF;
     END IF;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
-    IF decided_count > 1 AND code_version <> muster.get_code_version() OR muster.has_changed_state(examined_ids, states, decided_count > 1) THEN
+    IF decided_count > 1 AND (code_version <> muster.get_code_version() OR column_version IS NOT NULL AND column_version <> (muster.get_table_versions())[1])
+        OR muster.has_changed_state(examined_ids, states, decided_count > 1)
+    THEN
         RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
     END IF;
     execution_time_s := date_part('epoch', clock_timestamp() - start_time);

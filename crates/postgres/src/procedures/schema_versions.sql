@@ -85,7 +85,7 @@ END $$;
 -- Changes with every function, trigger, default, constraint, rule and policy of the application.
 CREATE OR REPLACE FUNCTION muster.get_code_version() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN concat(muster.get_table_versions(), (
+    RETURN concat((muster.get_table_versions())[2], ' ', (
         SELECT concat(count(*), ' ', sum(hash)) FROM (
             SELECT hashtext(xmin::text) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
             UNION ALL SELECT hashtext(xmin::text) FROM pg_constraint WHERE contypid >= 16384) AS objects (hash)));

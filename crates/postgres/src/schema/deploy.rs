@@ -67,8 +67,9 @@ pub async fn deploy_with_decisions(
 /// Drops the triggers that record deletions for 30 days after a restore, each in a transaction of its own. That of a table which
 /// is in use stays until the next deployment.
 async fn drop_expired_triggers(client: &Client) -> Result<(), Error> {
-    let sql = "SELECT format('DROP TRIGGER IF EXISTS muster_deletion ON %s', tgrelid::regclass)
-        FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid WHERE tgname = 'muster_deletion' AND pg_has_role(relowner, 'USAGE')
+    let sql = "SELECT format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass)
+        FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid WHERE tgname IN ('muster_deletion', 'muster_key_change')
+        AND pg_has_role(relowner, 'USAGE')
         AND NOT EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')";
     for row in client.query(sql, &[]).await? {
         let sql =
