@@ -138,6 +138,10 @@ fn released_catalog_is_served_except_for_definitions_that_fail_the_access_check(
         .replace("my_job_count\n", "my_job_count\n-- keys: jobs\n")
         .replace("id = 2 AND", "id = :auth_technician_id AND");
     let mutations_sql = read_file("unchecked/mutations.sql")
+        .replace(
+            "extend_title\n",
+            "extend_title\n-- no version: set_updated_at, record_job_closure\n",
+        )
         .replace("add_note\n", "add_note\n-- unrestricted: notes.job_id\n")
         .replace(":source_id", ":source_id AND technician_id = :auth_technician_id");
     let deploy = |option| cluster.try_deployment(&queries_sql, &mutations_sql, &[option]);

@@ -132,7 +132,8 @@ fn no_older_write_uses_a_key_that_was_issued_again() {
     reconnect(&cluster, &mut device);
     let names = ["count_order", "rename_order", "add_line", "call_line", "add_line"];
     assert_eq!(list_superseded(&mut device), names);
-    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 2 kept, 2 office 0, 3 a 0");
+    // The replay's trace has taken the key 3.
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 2 kept, 2 office 0, 4 a 0");
     // The device now knows the row that has the key.
     write(&cluster, &mut device, "count_order", json!({"id": id}));
     assert_eq!(cluster.run_sql("SELECT total FROM orders WHERE id = 2"), "1");
@@ -237,9 +238,10 @@ fn two_restores_that_lose_two_rows_with_one_key_do_not_merge_their_writes() {
         restore_while_offline(&mut cluster, &mut devices);
         declare_and_reissue_keys(&cluster);
     }
-    cluster.run_sql("SELECT setval('orders_id_seq', 99)");
+    // Each replay's trace takes a key too.
+    cluster.run_sql("SELECT setval('orders_id_seq', 98)");
     devices.iter_mut().for_each(|device| reconnect(&cluster, device));
-    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 100 a 0, 101 b 0");
+    assert_eq!(cluster.run_sql(ORDERS_SQL), "1 first 0, 100 a 0, 102 b 0");
     assert_eq!(devices.each_mut().map(|item| list_superseded(item).len()), [4, 4]);
 }
 

@@ -172,14 +172,14 @@ BEGIN
                     THEN jsonb_build_object('guard_key', guard.key -> 'parameters', 'key', scope.key -> 'parameters', 'mutation', mutation, 'code', code)
                     ELSE '{}' END)
         FROM jsonb_to_recordset(state -> 'guards') AS guard (
-                 kind text, table_id oid, column_name text, key jsonb, codes text[], is_target boolean, is_bound boolean),
+                 kind text, table_id oid, column_name text, key jsonb, codes text[], is_target boolean, is_version boolean),
              jsonb_to_recordset(divergences) AS scope (
                  table_id oid, columns jsonb, key jsonb, has_code boolean, mutation text, code text, functions jsonb, skipped_at_us bigint)
         WHERE CASE WHEN scope.table_id IS NULL THEN codes IS NULL
                    ELSE (guard.table_id = scope.table_id) IS NOT FALSE AND (columns ? column_name) IS NOT FALSE AND (code = ANY (codes)) IS NOT FALSE END
           AND CASE
               WHEN code IS NOT NULL THEN kind <> 'condition' OR code = 'skipped' OR has_unshown_guard AND has_code IS NOT FALSE
-              WHEN kind = 'condition' THEN CASE WHEN functions IS NULL THEN NOT is_bound ELSE has_unshown_guard END
+              WHEN kind = 'condition' THEN CASE WHEN functions IS NULL THEN is_version ELSE has_unshown_guard END
               -- The same code can make the change that it has skipped.
               WHEN kind = 'code' THEN state -> 'undeclared_code' @> functions
                   AND NOT state -> 'scopes' @> jsonb_build_array(jsonb_build_object('table_id', scope.table_id)) END);

@@ -6,7 +6,7 @@
 --   key           if it reads only a statement's row, the result of muster.describe_key
 --   codes         if present, only a rejection with one of these counts
 --   is_target     it is a condition on the rows that the statement changes
---   is_bound      that statement assigns no other column, as in `SET best = :score WHERE best < :score`
+--   is_version    the result of muster.has_version_form
 -- Without `ROWS 1` and `OFFSET 0`, the planner would scan pg_attribute for each statement.
 
 -- What this file and skipped_rows.sql need of the deployed statements.
@@ -15,7 +15,7 @@ BEGIN
     RETURN (
         SELECT coalesce(jsonb_agg(DISTINCT to_jsonb(outline)), '[]') FROM muster.mutations, jsonb_to_recordset(statements) AS outline (
             "table" text, action text, updated jsonb, incremented jsonb, written_arguments jsonb, assigned_parameters jsonb,
-            stored_arguments jsonb, inserted_constants jsonb, compared_columns jsonb));
+            stored_arguments jsonb, inserted_constants jsonb, compared_columns jsonb, has_unknown_targets boolean, list_arguments jsonb));
 END $$;
 
 -- Evaluated once per plan, as muster.cache_state is.
@@ -112,6 +112,15 @@ BEGIN
          muster.list_column_origins(input.attrelid, input.attname) AS origin,
          LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = origin.table_id AND attname = origin_name::name OFFSET 0) AS origin_column
     WHERE NOT muster.is_identifier(origin_column.attrelid, origin_column.attnum);
+END $$;
+
+-- Whether `statement` names its rows, and replaces other values while it or a trigger can raise the column that it compares. Otherwise the
+-- column chooses the rows, or is a bound, as in `SET best = :score WHERE best < :score`.
+CREATE OR REPLACE FUNCTION muster.has_version_form(statement jsonb, column_name text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (statement -> 'has_unknown_targets' = 'false' OR statement -> 'list_arguments' <> '[]') AND statement -> 'updated' <> jsonb_build_array(column_name)
+        AND (statement -> 'updated' ? column_name OR statement ->> 'action' = 'Delete'
+             OR muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement)));
 END $$;
 
 -- The guards of the kind `constraint`.
@@ -245,7 +254,7 @@ BEGIN
     RETURN QUERY
     SELECT jsonb_strip_nulls(jsonb_build_object(
         'kind', 'condition', 'table_id', table_id, 'column_name', column_name, 'key', CASE WHEN is_target THEN muster.describe_key(statement) END,
-        'is_target', is_target AND statement ->> 'action' <> 'Guard', 'is_bound', is_target AND statement -> 'updated' = jsonb_build_array(column_name)))
+        'is_target', is_target AND statement ->> 'action' <> 'Guard', 'is_version', is_target AND muster.has_version_form(statement, column_name)))
     FROM jsonb_array_elements(mutation.statements) AS statement, muster.list_compared_columns(jsonb_build_array(statement))
     WHERE coalesce(column_name, '*') = '*' OR EXISTS (
         SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = column_name::name AND NOT EXISTS (

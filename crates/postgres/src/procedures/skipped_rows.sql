@@ -36,7 +36,10 @@ BEGIN
         RETURN jsonb_build_object('may_skip', nullif(mutation.statements @? '$[*].skippable_columns[*]', false));
     END IF;
     RETURN (
-        WITH compared AS MATERIALIZED (SELECT DISTINCT table_id, column_name FROM muster.list_compared_columns(muster.get_cached_outlines())),
+        WITH compared AS MATERIALIZED (
+            SELECT DISTINCT table_id, column_name
+            FROM jsonb_array_elements(muster.get_cached_outlines()) AS outline, muster.list_compared_columns(jsonb_build_array(outline))
+            WHERE outline -> 'compared_columns' <> '[]' AND CASE WHEN is_target THEN muster.has_version_form(outline, column_name) END),
         assigned AS (
             SELECT kind, table_id, column_name
             FROM jsonb_array_elements(mutation.statements) AS statement, unnest('{inexact_columns, conditional}'::text[]) AS kind,
