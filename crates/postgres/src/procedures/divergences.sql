@@ -179,7 +179,7 @@ BEGIN
                    ELSE (guard.table_id = scope.table_id) IS NOT FALSE AND (columns ? column_name) IS NOT FALSE AND (code = ANY (codes)) IS NOT FALSE END
           AND CASE
               WHEN code IS NOT NULL THEN kind <> 'condition' OR code = 'skipped' OR has_unshown_guard AND has_code IS NOT FALSE
-              WHEN kind = 'condition' THEN CASE WHEN functions IS NULL THEN is_version ELSE has_unshown_guard END
+              WHEN kind = 'condition' THEN CASE WHEN functions IS NULL THEN is_version ELSE has_unshown_guard AND (is_version OR guard.key IS NOT NULL) END
               -- The same code can make the change that it has skipped.
               WHEN kind = 'code' THEN state -> 'undeclared_code' @> functions
                   AND NOT state -> 'scopes' @> jsonb_build_array(jsonb_build_object('table_id', scope.table_id)) END);
