@@ -47,7 +47,7 @@ CREATE OR REPLACE FUNCTION muster.has_declared_code(mutation_id bigint, observer
 DECLARE
     deployed_code jsonb := (SELECT content FROM muster.mutations JOIN muster.schema_records ON hash = code_hash WHERE id = mutation_id);
 BEGIN
-    IF NOT EXISTS (SELECT FROM unnest(observers) AS observer WHERE observer ->> 'schema' <> 'pg_catalog') THEN
+    IF NOT EXISTS (SELECT FROM unnest(observers) AS observer WHERE observer ->> 'schema' <> 'pg_catalog' OR observer ? 'calls') THEN
         RETURN true;
     END IF;
     RETURN deployed_code IS NOT NULL AND NOT EXISTS (

@@ -3,7 +3,7 @@
 --
 -- An *observer* is a JSON object, and one of these:
 --   {"schema", "name"}  a function that could observe it, unless the mutation declares that it tolerates sharing
---   {"obstacle"}        the description of something else that could, which nobody can declare
+--   {"obstacle"}        the description of something else that could, which nobody can declare. That of a procedure has the names of its `calls`.
 --   {}                  something that cannot, but needs the claims, the reset of the session, or the catalogs of other objects
 -- A mutation without any is *plain*, and any other is *exclusive*.
 --
@@ -170,7 +170,8 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.list_observers(statement jsonb, binding jsonb) RETURNS jsonb[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
     observers jsonb[] := ARRAY(
-        SELECT jsonb_array_elements(coalesce(binding -> 'observers', '[{"obstacle": "it calls a procedure"}]'))
+        SELECT jsonb_array_elements(coalesce(binding -> 'observers', jsonb_build_array(jsonb_build_object(
+            'obstacle', 'it calls a procedure', 'calls', statement #> '{names,calls}'))))
         UNION SELECT muster.list_table_observers(statement, table_id, events) FROM muster.list_reached_tables(statement, binding)
         UNION SELECT '{"schema": "pg_catalog", "name": "now"}' WHERE statement #> '{names,has_time_literal}' = 'true'
         UNION SELECT '{}' WHERE statement -> 'role' <> 'null');
@@ -208,5 +209,9 @@ BEGIN
             OR NOT muster.is_native(routine) AND (provolatile = 'v' OR provolatile = 's' AND pronargs > 0))
         FROM pg_proc AS routine JOIN pg_namespace AS n ON n.oid = pronamespace
         WHERE (nspname, proname) = ((observer ->> 'schema')::name, (observer ->> 'name')::name) AND routine.oid >= 16384) AS functions (is_trigger, is_opaque)
-    WHERE is_opaque OR observer ? 'obstacle' ORDER BY 1;
+    WHERE is_opaque OR observer ? 'obstacle' AND (observer -> 'calls' <> '[]') IS NOT TRUE
+    UNION
+    SELECT jsonb_build_object('name', name, 'is_trigger', false) FROM unnest(observers) AS observer, jsonb_array_elements(observer -> 'calls') AS name
+    WHERE NOT EXISTS (SELECT FROM jsonb_array_elements(declared_names) AS declared WHERE declared -> -1 = name)
+    ORDER BY 1;
 END $$;

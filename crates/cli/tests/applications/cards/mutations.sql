@@ -31,6 +31,8 @@ INSERT INTO cards (id, depot_id, board, points) VALUES (:id, :auth_depot_id, :bo
 INSERT INTO tallies (depot_id, board, points) SELECT depot_id, id + 10, points FROM cards
 WHERE depot_id = :auth_depot_id AND board = :board ON CONFLICT DO NOTHING;
 -- name: call_function
+-- no version: reset_board
 SELECT reset_board(:auth_depot_id, number => :board);
 -- name: call_procedure
+-- no version: reopen_card
 CALL reopen_card(:auth_depot_id, :id);
