@@ -308,8 +308,13 @@ fn list_conditional_columns<'a>(
         outline.incremented_columns.contains(name)
             && !expr.contains(|operand| matches!(operand, Expr::Case { .. } | Expr::Compare { .. }))
     };
+    // In `coalesce(:title, title)`, only the argument decides.
+    let is_optional = |expr: &Expr| {
+        matches!(expr, Expr::Call { function: Function::Coalesce, arguments, .. }
+            if matches!(&arguments[..], [value, Expr::Column(_)] if !value.has_column()))
+    };
     iter_assignments(statement)
-        .filter(|(name, expr)| expr.has_column() && !is_increment(name, expr))
+        .filter(|(name, expr)| expr.has_column() && !is_increment(name, expr) && !is_optional(expr))
         .map(|(name, _)| name)
         .collect()
 }

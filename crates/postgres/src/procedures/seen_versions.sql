@@ -45,7 +45,9 @@ BEGIN
         SELECT jsonb_build_object(
             'updated_ids', CASE WHEN has_code THEN '{0}' ELSE ARRAY(
                 SELECT DISTINCT table_id FROM jsonb_array_elements(statements) AS own, muster.list_column_origins(to_regclass(own ->> 'table'), '*')
-                WHERE own -> 'updated' <> '[]') END::text,
+                -- An insert can put back what a deletion has read.
+                WHERE own -> 'updated' <> '[]' OR own ->> 'action' = 'Insert'
+                    AND statements @> jsonb_build_array(jsonb_build_object('action', 'Delete', 'table', own -> 'table'))) END::text,
             'updating_count', count(*) FILTER (WHERE is_updating),
             'keyed_statements', CASE WHEN bool_or(is_updating AND NOT has_unknown_targets) THEN jsonb_agg(part) END)
         FROM jsonb_to_recordset(statements) AS part (
@@ -87,6 +89,17 @@ EXCEPTION WHEN data_exception OR check_violation OR not_null_violation OR insuff
     EXECUTE format('SELECT xmin, ctid FROM %s WHERE %s', (target ->> 'table_id')::oid::regclass, target ->> 'condition') INTO row_xid, row_tid;
 END $$;
 
+-- How many scans of the table the foreign keys of the mutation's own inserts certainly make.
+CREATE OR REPLACE FUNCTION muster.count_reference_checks(mutation_id bigint, arguments text[], table_id oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT count(*) FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) AS statement, LATERAL (
+            SELECT conrelid, conkey FROM pg_constraint WHERE conrelid = to_regclass(statement ->> 'table') AND confrelid = table_id OFFSET 0) AS foreign_keys
+        WHERE statement @> '{"action": "Insert", "row_count": null, "has_conflict_clause": false}' AND NOT EXISTS (
+            SELECT FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey) AND NOT attnotnull
+              AND arguments[(statement -> 'stored_arguments' ->> attname)::integer] IS NULL));
+END $$;
+
 -- Has the result of muster.run_mutation, for a write with `state` that is in doubt, can skip a row, or precedes one that can be in doubt.
 -- `seen_write` is NULL without a basis. `write` has the `subject`, `device`, `stream_id` and `sequence`. `has_skip` says that it has
 -- recorded a skip. It raises MU105 if it needs a trace, and MU106 if the earlier writes of its transaction must check their targets.
@@ -113,7 +126,10 @@ DECLARE
     unchecked_ids oid[] := own_changes ->> 'unchecked_ids';
     unseen_xids xid[] := own_changes ->> 'unseen_xids';
     scanned_ids oid[] := '{}';
+    inserted_ids oid[] := '{}';
     has_change boolean := false;
+    -- It has deleted a row that may be unseen, so an inserted one may be a copy. PostgreSQL counts a move to another partition so too.
+    may_copy_row boolean := false;
 BEGIN
     has_skip := false;
     PERFORM set_config('muster.has_skipped', 'off', true) WHERE state ? 'may_skip';
@@ -128,7 +144,7 @@ BEGIN
             'old', muster.read_target(target, statement, arguments), 'is_running', muster.is_running_xid(row_xid),
             'is_unchecked', muster.is_own_seen_version(row_xid, row_table_id, seen_write || '{"accepts_unchecked": true}')));
     END LOOP;
-    IF doubt IS NOT NULL OR state ? 'has_code' THEN
+    IF doubt IS NOT NULL OR state ?| '{has_code,inexact_scopes}' THEN
         old_counters := muster.read_access_counters();
     END IF;
     no_row_reason := muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
@@ -150,10 +166,18 @@ BEGIN
             AND muster.is_in_scope(doubt, accessed.table_id, accessed.updated + accessed.deleted > 0)
         THEN
             RAISE USING ERRCODE = 'MU105';
-        ELSIF accessed.updated > accessed.row_count AND accessed.is_read AND (NOT is_traced OR checks #> '{doubt,is_possible}' = 'true') THEN
+        ELSIF accessed.updated + accessed.deleted > accessed.row_count AND accessed.is_read AND (NOT is_traced OR checks #> '{doubt,is_possible}' = 'true') THEN
             unchecked_ids := unchecked_ids || accessed.table_id;
-        ELSIF accessed.updated + accessed.deleted = 0 AND accessed.scans > accessed.target_count THEN
-            scanned_ids := scanned_ids || accessed.table_id;
+            may_copy_row := may_copy_row OR accessed.deleted > 0;
+        ELSIF accessed.inserted + accessed.updated + accessed.deleted = 0 AND accessed.scans > accessed.target_count AND state ? 'undeclared_code' THEN
+            IF accessed.scans > accessed.target_count + muster.count_reference_checks(mutation_id, arguments, accessed.table_id) THEN
+                scanned_ids := scanned_ids || accessed.table_id;
+            END IF;
+        ELSIF is_traced AND accessed.deleted > 0 THEN
+            may_copy_row := may_copy_row OR accessed.table_id = ANY ((checks #>> '{trace,newer_change_ids}')::oid[]);
+        END IF;
+        IF accessed.inserted > 0 THEN
+            inserted_ids := inserted_ids || accessed.table_id;
         END IF;
         has_change := has_change OR accessed.inserted + accessed.updated + accessed.deleted > 0;
     END LOOP;
@@ -175,21 +199,28 @@ BEGIN
             END IF;
             PERFORM muster.reject_dependent_write((target ->> 'row_table_id')::oid);
         END IF;
+        may_copy_row := may_copy_row OR present.row_xid IS NULL OR statement ->> 'action' = 'Delete';
         IF present.row_xid IS NULL AND statement ->> 'action' <> 'Delete' OR target -> 'is_unchecked' = 'true' THEN
             unchecked_ids := unchecked_ids || (target ->> 'row_table_id')::oid;
         ELSIF present.row_tid <> (target #>> '{old,row_tid}')::tid THEN
             unseen_xids := unseen_xids || present.row_xid;
         END IF;
-        -- A trigger has kept a value that the statement replaces, or the statement's own expression can have.
+        -- A trigger has kept a value that the row's last statement replaces, or the statement's own expression can have.
         IF NOT has_skip AND target -> 'is_unchecked' = 'false' AND (
             state ? 'has_conditional_version' AND statement -> 'conditional' <> '[]'
-            OR state -> 'guards' @> '[{"kind": "code"}]' AND EXISTS (
+            OR state -> 'guards' @> '[{"kind": "code"}]' AND NOT EXISTS (
+                SELECT FROM jsonb_array_elements(targets) AS later
+                WHERE later @> jsonb_build_object('table_id', target -> 'table_id', 'condition', target -> 'condition') AND later -> 'number' > target -> 'number'
+            ) AND EXISTS (
                 SELECT FROM jsonb_each(nullif(target #> '{old,changing_values}', 'null')) WHERE value = present.changing_values -> key))
         THEN
             PERFORM muster.record_skip(write, muster.describe_skip(mutation_id, arguments, (checks ->> 'call_ids')::bigint[]));
             has_skip := true;
         END IF;
     END LOOP;
+    IF may_copy_row THEN
+        unchecked_ids := unchecked_ids || CASE WHEN old_counters IS NULL THEN (state ->> 'updated_ids')::oid[] ELSE inserted_ids END;
+    END IF;
 
     IF scanned_ids <> '{}' AND state -> 'guards' @> '[{"kind": "code"}]' THEN
         PERFORM muster.record_possible_skips(write, (
@@ -199,7 +230,9 @@ BEGIN
         has_skip := true;
     END IF;
     IF state ? 'inexact_scopes' THEN
-        PERFORM muster.record_possible_skips(write, state -> 'inexact_scopes', start_time);
+        PERFORM muster.record_possible_skips(write, (
+            SELECT jsonb_agg(DISTINCT scope - 'is_only_insert') FROM jsonb_array_elements(state -> 'inexact_scopes') AS scope
+            WHERE NOT (mutation_id <> 0 AND scope -> 'is_only_insert' = 'true' AND (scope ->> 'table_id')::oid = ANY (inserted_ids))), start_time);
         has_skip := true;
     END IF;
     has_skip := has_skip OR state ? 'may_skip' AND current_setting('muster.has_skipped', true) = 'on';

@@ -3,7 +3,7 @@
 --   it meets an unseen version of a statement's row, and assigns a compared column conditionally (`has_conditional_version`);
 --   it meets such a version, and undeclared code keeps a value that the statement replaces.
 -- A skip counts as a rejection with the code `skipped`. A write is a *possible skip* if nothing can show that:
---   a statement may leave out any rows (`inexact_scopes`);
+--   a statement may leave out any rows (`inexact_scopes`), unless it `is_only_insert` of its table and that has got a row;
 --   it has undeclared code, and reads a table of which it changes no row. The scope then has the `functions` that did.
 -- That is common without any conflict, so it rejects no write for a version of the device's own, or one that is newer than the skip.
 
@@ -41,14 +41,15 @@ BEGIN
             FROM jsonb_array_elements(muster.get_cached_outlines()) AS outline, muster.list_compared_columns(jsonb_build_array(outline))
             WHERE outline -> 'compared_columns' <> '[]' AND CASE WHEN is_target THEN muster.has_version_form(outline, column_name) END),
         assigned AS (
-            SELECT kind, table_id, column_name
+            SELECT kind, table_id, column_name, statement @> '{"action": "Insert", "row_count": null}' AND 1 = (
+                       SELECT count(*) FROM jsonb_array_elements(mutation.statements) AS other WHERE other -> 'table' = statement -> 'table') AS is_only_insert
             FROM jsonb_array_elements(mutation.statements) AS statement, unnest('{inexact_columns, conditional}'::text[]) AS kind,
                  jsonb_array_elements_text(statement -> kind) AS name, muster.list_column_origins(to_regclass(statement ->> 'table'), name) AS origin
             JOIN compared USING (table_id) WHERE column_name = origin_name)
         SELECT jsonb_build_object(
             'may_skip', nullif(mutation.statements @? '$[*].skippable_columns[*]', false),
             'has_conditional_version', (SELECT true FROM assigned WHERE kind = 'conditional' LIMIT 1),
-            'inexact_scopes', (SELECT jsonb_agg(DISTINCT jsonb_build_object('table_id', table_id, 'columns', ARRAY[column_name]))
+            'inexact_scopes', (SELECT jsonb_agg(DISTINCT jsonb_build_object('table_id', table_id, 'columns', ARRAY[column_name], 'is_only_insert', is_only_insert))
                                FROM assigned WHERE kind = 'inexact_columns')));
 END $$;
 
