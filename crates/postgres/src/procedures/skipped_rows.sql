@@ -41,7 +41,7 @@ BEGIN
             FROM jsonb_array_elements(muster.get_cached_outlines()) AS outline, muster.list_compared_columns(jsonb_build_array(outline))
             WHERE outline -> 'compared_columns' <> '[]' AND CASE WHEN is_target THEN muster.has_version_form(outline, column_name) END),
         assigned AS (
-            SELECT kind, table_id, column_name, statement @> '{"action": "Insert", "row_count": null}' AND 1 = (
+            SELECT kind, table_id, column_name, statement ->> 'action' = 'Insert' AND (statement -> 'row_count' = 'null' OR statement -> 'key' <> 'null') AND 1 = (
                        SELECT count(*) FROM jsonb_array_elements(mutation.statements) AS other WHERE other -> 'table' = statement -> 'table') AS is_only_insert
             FROM jsonb_array_elements(mutation.statements) AS statement, unnest('{inexact_columns, conditional}'::text[]) AS kind,
                  jsonb_array_elements_text(statement -> kind) AS name, muster.list_column_origins(to_regclass(statement ->> 'table'), name) AS origin
