@@ -7,7 +7,7 @@ that commits must have the row counts of its trace (muster.run_unless_superseded
 sequence, so they never fetch as many rows, and the write waits with 40001 for ever, with all later ones of its device. A trigger that
 inserts into a table that is partitioned by the hash of a generated key fails the same test.
 
-**Open.** The run that commits cannot show which rows it has read. A table without any unseen version could be exempt from the comparison,
-which was not tried. A declaration avoids the trace, except for a replay.
+**Fix.** The counts may differ in a table of which neither run changes a row, if the run that commits reads none or the table has no newer
+version. A write whose updates or deletions vary, or that varies its reads of a changed table or one of over 32 MB, is still repeated until two runs agree.
 
 **Test.** `varying_trigger_repeats_trace_forever.py`

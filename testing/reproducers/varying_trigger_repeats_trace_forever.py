@@ -1,4 +1,4 @@
-"""A write in doubt must be decided, also if a sequence makes its trigger read other rows in each run.
+"""A write in doubt is decided, also if a sequence makes its trigger read other rows in each run.
 
 Control: no write is rejected, so none is traced.
 """
@@ -36,4 +36,4 @@ def check(cluster, has_trigger):
     assert len(wait_for_verdicts(device)) == has_trigger, device.get_rejections()
 
 
-run_reproducer(check, known_failure="the valid write waits")
+run_reproducer(check)

@@ -83,7 +83,7 @@ BEGIN
         RETURN result.no_row_reason;
     END IF;
     counts := muster.sum_accesses(old_counters);
-    IF is_validated AND (counts IS DISTINCT FROM trace -> 'counts' OR NOT muster.has_unchanged_rows(trace -> 'versions')) THEN
+    IF is_validated AND (NOT muster.matches_trace(counts, trace) OR NOT muster.has_unchanged_rows(trace -> 'versions')) THEN
         PERFORM muster.repeat_trace();
     ELSIF lost_write IS NULL THEN
         RETURN NULL;

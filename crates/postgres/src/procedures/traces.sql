@@ -10,6 +10,7 @@
 --   basis_us              the least result of muster.find_version_basis
 --   rekeyed_ids           the tables in which it has updated a key
 --   versions              per table `id`, the `changed_tids` and the sum of their xids, and that of the other rows of `conditions`
+--   lost_write            the age for which it was made
 --   doubt_trace           if it is both from a lost history and in doubt, its trace for the latter
 
 -- A write's predicate locks must name no more rows than it needs, so it is planned anew, and with index scans where those are
@@ -323,7 +324,7 @@ BEGIN
             'conditions', CASE WHEN reads_other_rows THEN conditions END, 'unchanged_sum', inspected.unchanged_sum);
     END LOOP;
     RETURN trace || jsonb_build_object('newer_read_ids', newer_read_ids::text, 'newer_change_ids', newer_change_ids::text,
-                                       'rekeyed_ids', rekeyed_ids::text, 'versions', versions, 'basis_us', basis_us);
+                                       'rekeyed_ids', rekeyed_ids::text, 'versions', versions, 'basis_us', basis_us, 'lost_write', lost_write);
 END $$;
 
 -- The trace of a write, for the age that `lost_write` gives it. Its transaction is SERIALIZABLE, and must be rolled back.
@@ -411,6 +412,38 @@ BEGIN
             (SELECT string_agg(format('SELECT xmin FROM ONLY %s WHERE %s', traced.id::regclass, condition), ' UNION ALL ') FROM unnest(traced.conditions) AS condition))
         INTO xid_sum USING age(pg_current_xact_id()::xid);
         IF xid_sum <> traced.unchanged_sum THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- Whether the run with `counts` has used no newer version that `trace` lacks. A sequence or chance can make the two differ. That is
+-- harmless in a table of which neither changes a row, if the run has read none or the table has no newer one among at most 4,096 pages.
+CREATE OR REPLACE FUNCTION muster.matches_trace(counts jsonb, trace jsonb) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    differing record;
+BEGIN
+    PERFORM muster.check_node_role();
+    IF counts = trace -> 'counts' OR trace = '{}' THEN
+        RETURN trace <> '{}';
+    END IF;
+    FOR differing IN
+        SELECT id, coalesce(own.updated + own.deleted, 0) + coalesce(traced.updated + traced.deleted, 0) AS change_count, own.fetched
+        FROM jsonb_to_recordset(counts) AS own (id oid, inserted bigint, updated bigint, deleted bigint, fetched bigint)
+        FULL JOIN jsonb_to_recordset(trace -> 'counts') AS traced (id oid, inserted bigint, updated bigint, deleted bigint, fetched bigint) USING (id)
+        WHERE (own.updated, own.deleted, own.fetched) IS DISTINCT FROM (traced.updated, traced.deleted, traced.fetched)
+    LOOP
+        CONTINUE WHEN differing.change_count = 0 AND coalesce(differing.fetched, 0) = 0;
+        IF differing.change_count > 0 OR NOT has_table_privilege(differing.id, 'SELECT')
+            OR pg_relation_size(differing.id) > 4096 * current_setting('block_size')::bigint
+        THEN
+            RETURN false;
+        END IF;
+        PERFORM FROM unnest(ARRAY[trace -> 'lost_write', trace #> '{doubt_trace,lost_write}']) AS lost_write
+        WHERE CASE WHEN lost_write IS NOT NULL THEN (muster.inspect_rows(differing.id, 'NOT muster.is_running_xid(xmin)', NULL, lost_write)).has_newer_row END;
+        IF FOUND THEN
             RETURN false;
         END IF;
     END LOOP;
