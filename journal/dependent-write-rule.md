@@ -30,3 +30,5 @@ The last choice leaves an overwrite: code that skips silently, and still updates
 - A plain application checks no target. If a write in doubt meets a version of its own transaction, that is rolled back once and repeated with the checks.
 - One time for both the rule of restores and the doubt superseded an independent write. Such a write has two traces.
 - A cold session reads the state of each rejected mutation. The planner called `is_identifier` for all of `pg_attribute`, 575,388 times for 222 states.
+- A `CHECK` first concerned every row if its statement had a subquery, and every column if it copied any. Without its annotations, Wicklow then
+  had writes of three other jobs rejected (`wicklow_without_annotations_spares_other_jobs.py`). Its storm without them has not been measured.

@@ -138,8 +138,6 @@ DECLARE
     has_replacing_statement boolean;
     -- An expression of the present statement may get an argument beside any column.
     reads_any_column boolean;
-    -- It computes a value from a column.
-    is_copying boolean;
     row_key jsonb;
 BEGIN
     replacing_numbers := ARRAY(
@@ -150,7 +148,6 @@ BEGIN
     LOOP
         has_replacing_statement := statement_number <> ANY (replacing_numbers);
         reads_any_column := statement -> 'mixed_arguments' <> '[]';
-        is_copying := statement -> 'conditional' <> '[]';
         row_key := CASE WHEN statement -> 'relation_count' = '1' THEN muster.describe_key(statement) END;
         FOR stored IN
             WITH assigned AS MATERIALIZED (SELECT * FROM muster.list_argument_columns(statement))
@@ -165,7 +162,8 @@ BEGIN
             IF NOT muster.is_plain_table(stored.table_id)
                 OR NOT stored.is_bare AND EXISTS (SELECT FROM pg_type WHERE oid = (stored.attribute).atttypid AND typtype = 'd')
                 OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = stored.table_id AND contype = 'c'
-                           AND (0 = ANY (conkey) OR stored.column_number = ANY (conkey) AND (NOT stored.is_bare OR cardinality(conkey) > 1 AND is_copying)))
+                           AND (0 = ANY (conkey) OR stored.column_number = ANY (conkey) AND (NOT stored.is_bare OR EXISTS (
+                               SELECT FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey) AND statement -> 'conditional' ? attname))))
                 OR EXISTS (
                     SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = stored.table_id
                                  UNION ALL SELECT unnest(ARRAY[indexprs::text, indpred::text]) FROM pg_index WHERE indrelid = stored.table_id) AS expressions (tree)
@@ -176,7 +174,7 @@ BEGIN
             END IF;
             -- A check compares it with the values that the row keeps.
             RETURN QUERY
-            SELECT conrelid, attnum, row_key, NULL::text[] FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+            SELECT conrelid, attnum, muster.describe_key(statement), NULL::text[] FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
             WHERE conrelid = stored.table_id AND contype = 'c' AND stored.column_number = ANY (conkey) AND statement -> 'updated' <> '[]'
               AND NOT statement -> 'stored_arguments' ? attname;
             -- A key compares the argument with other rows, so it can protect what another statement replaces.
