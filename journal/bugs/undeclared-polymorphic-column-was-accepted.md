@@ -1,4 +1,4 @@
-# An undeclared polymorphic column was accepted
+# An undeclared polymorphic column is accepted
 
 **Found by** a review of the journal, by a model.
 
@@ -6,9 +6,7 @@
 
 **Cause.** Only a declaration made a column polymorphic.
 
-**Fix.** The system catalogs show the doubt if the column has no foreign key, and the indexes find it only after a text or an enum, as in the index that Rails and
-Laravel create. An equality then needs its type, or `polymorphic: ... by nothing`. Unique indexes were left out, because a membership's key has that shape.
+**Open.** We doubted a column without a foreign key that the indexes find only after a text or an enum, as in the index that Rails and Laravel create.
+That [refused ordinary applications](status-index-suspends-owner-query.md) with an index on `(status, owner_id)`, which the catalogs cannot tell apart, so it was undone.
 
-**Cost.** An owner's column with only an index such as `(status, owner_id)` needs that line. Without such an index, a polymorphic column is still accepted until it is declared.
-
-**Test.** `column_that_is_indexed_like_a_polymorphic_reference_needs_its_type_or_a_declaration`.
+**Test.** `undeclared_polymorphic_column_is_accepted.py` is expected to fail.

@@ -29,7 +29,10 @@ JOIN = "projects p JOIN items i ON i.project_id = p.id"
 CONDITIONS = ["price > 50", "code::int = 7", "(data -> 'size')::int = 2", "amount * 2 > 100", "name ~ code", "parse_code(code) = 7",
               "due_at + interval '2 days' > '2030-01-01'", "(id < 9 OR 10 / quantity > 1)", "(code <> '' AND (id > 3 AND amount % quantity = 1))",
               "NOT EXISTS (SELECT FROM notes WHERE item_id = project_items.id AND id > 100 / quantity)"]
+GROUPED_SQL = f"""SELECT id, label FROM projects JOIN (SELECT project_id, max({{}}) AS label FROM items GROUP BY project_id) AS labels
+                  ON project_id = id WHERE {OWN} ORDER BY id"""
 ACCEPTED_QUERIES = [
+    GROUPED_SQL.format("format('%s', jsonb_build_object('code', code)) || substr(code, 1, 2) || split_part(code, '-', 1)"),
     *(f"SELECT id FROM project_items WHERE {condition} AND {OWN} ORDER BY id LIMIT 50" for condition in CONDITIONS),
     f"SELECT i.id FROM projects p, items i WHERE i.project_id = p.id AND {OWN} AND amount / quantity > 50 ORDER BY due_at, i.id",
     f"SELECT i.id FROM items i WHERE code::int = 7 AND project_id IN (SELECT id FROM projects WHERE {OWN}) ORDER BY due_at, id",
@@ -44,6 +47,7 @@ ACCEPTED_QUERIES = [
     f"WITH prices AS (SELECT p.id, sum(amount / quantity)::int AS price FROM {JOIN} WHERE {OWN} GROUP BY p.id) SELECT id FROM prices ORDER BY price, id",
 ]
 REFUSED_QUERIES = [
+    *map(GROUPED_SQL.format, ["format(code, id)", "format('%I', code)", "jsonb_build_object(code, 1)::text", "split_part(code, '-', quantity)"]),
     f"SELECT i.id FROM projects p JOIN costly_items i ON i.project_id = p.id WHERE {OWN}",
     f"SELECT id, price FROM projects JOIN project_prices ON project_id = id WHERE {OWN}",
     f"SELECT i.id FROM projects p JOIN items i ON i.project_id = p.id AND code::int = 7 WHERE {OWN} ORDER BY due_at",

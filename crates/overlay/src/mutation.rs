@@ -367,24 +367,30 @@ impl LoggedMutation {
 
     /// Whether a statement finds this row of `table` by its condition.
     pub fn is_filter_match(&self, row: &RowId, image: &Image) -> bool {
-        self.plan.iter_filtered_statements().any(|statement| {
-            let has_other_key = || {
-                let key = statement.plan.evaluate_key(&self.parameters);
-                key.is_none_or(|key| encode_key(&key) != row.key)
-            };
-            statement.tables[0].id == row.table
-                && !(statement.plan.has_key() && has_other_key())
-                && statement.test_filter(&self.parameters, |column| image.get_datum(column))
-                    == Truth::True
-        })
+        self.plan.iter_filtered_statements().any(|item| self.is_statement_match(item, row, image))
     }
 
-    /// The mutation with `row` as its only target, if one of its conditions finds that row. Like a write by
-    /// key, it takes a row that the device shows to pass the comparisons with claims.
+    fn is_statement_match(&self, statement: &BoundStatement, row: &RowId, image: &Image) -> bool {
+        let has_other_key = || {
+            let key = statement.plan.evaluate_key(&self.parameters);
+            key.is_none_or(|key| encode_key(&key) != row.key)
+        };
+        statement.tables[0].id == row.table
+            && !(statement.plan.has_key() && has_other_key())
+            && statement.test_filter(&self.parameters, |column| image.get_datum(column))
+                == Truth::True
+    }
+
+    /// The mutation with `row` as its only target, if one of its conditions finds that row. A statement that
+    /// names the row's key takes it to pass the comparisons with claims. In any other, those select the rows.
     pub fn resolve_on_row(&self, row: &RowId, mut image: Image) -> Option<Self> {
         for statement in self.plan.iter_filtered_statements() {
-            if statement.tables[0].id == row.table {
-                statement.assume_claims(&self.parameters, &mut image);
+            if statement.tables[0].id == row.table && statement.names_keys() {
+                let mut assumed_image = image.clone();
+                statement.assume_claims(&self.parameters, &mut assumed_image);
+                if self.is_statement_match(statement, row, &assumed_image) {
+                    image = assumed_image;
+                }
             }
         }
         self.is_filter_match(row, &image)

@@ -567,23 +567,15 @@ impl<'a> Statement<'a> {
         other: Option<TableColumn<'a>>,
         facts: &Facts,
     ) -> bool {
-        let reference = self.get_table_column(column);
-        let find_possible_type = || {
-            self.schema.access.find_possible_type_column(reference).filter(|_| !facts.is_lenient)
-        };
-        self.find_required_type(reference, facts).or_else(find_possible_type).is_some_and(
-            |type_column| {
-                let kind = ColumnRef { column: type_column.index, ..column };
-                // Two polymorphic references with equal types refer to the same table.
-                let other_type = other.and_then(|other| self.schema.access.find_type_column(other));
-                let is_paired = facts.equal_columns.iter().any(|&(left, right)| {
-                    left == kind
-                        && left != right
-                        && other_type == Some(self.get_table_column(right))
-                });
-                !facts.is_fixed(kind) && !is_paired
-            },
-        )
+        self.find_required_type(self.get_table_column(column), facts).is_some_and(|type_column| {
+            let kind = ColumnRef { column: type_column.index, ..column };
+            // Two polymorphic references with equal types refer to the same table.
+            let other_type = other.and_then(|other| self.schema.access.find_type_column(other));
+            let is_paired = facts.equal_columns.iter().any(|&(left, right)| {
+                left == kind && left != right && other_type == Some(self.get_table_column(right))
+            });
+            !facts.is_fixed(kind) && !is_paired
+        })
     }
 
     /// Whether `column` forms a unique key with another column that equals a claim. Its own claim can

@@ -23,16 +23,14 @@ use muster_plan::ColumnRef;
 pub(crate) use self::analysis::Statement;
 use self::analysis::{Analysis, Facts, Origin};
 pub(crate) use self::claim_keys::ClaimKeys;
+use self::declarations::PUBLIC;
 pub use self::declarations::{ACCESS_FILE, AccessDeclarations};
 pub(crate) use self::declarations::{DeclaredFunctions, format_declared_table};
-use self::declarations::{POLYMORPHIC, PUBLIC, format_declared_columns};
 pub(crate) use self::derived::{DerivedRelation, check_resolved_access};
 use self::links::suggest_link;
 pub(crate) use self::references::References;
 pub(crate) use self::writes::{Write, check_mutation_access, check_mutation_references};
-use crate::annotations::{
-    Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_identifier, format_table_name,
-};
+use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
 use crate::binder::{Binder, Block, Relation};
 use crate::diagnostic::{Problem, Result};
 use crate::expr_tree::collect_columns;
@@ -246,19 +244,9 @@ fn check_relations<'a>(
 /// Names the condition that `column` needs, if it is a polymorphic reference whose type `facts` leave open.
 fn format_type_fix(statement: &Statement, facts: &Facts, column: ColumnRef) -> Option<String> {
     let reference = statement.get_table_column(column);
-    let declarations = &statement.schema.access;
-    let possible_type = declarations.find_possible_type_column(reference);
-    let type_name = &declarations.find_type_column(reference).or(possible_type)?.get_schema().name;
+    let type_name = &statement.schema.access.find_type_column(reference)?.get_schema().name;
     let (table, name) = (format_table_name(&reference.table.name), &reference.get_schema().name);
     statement.lacks_type(column, None, facts).then(|| {
-        if possible_type.is_some() {
-            let declared = format_declared_columns(statement.schema, &[reference]);
-            return format!(
-                ", and, since an index finds {table}.{name} only after {type_name}, say in {ACCESS_FILE} whether it can \
-                 refer to several tables: `{POLYMORPHIC}: {declared} by {}`, or `{POLYMORPHIC}: {declared} by nothing`",
-                format_identifier(type_name)
-            );
-        }
         format!(
             ", and, since {table}.{name} can refer to several tables, equate \
              {type_name} with a constant (a joined table of types needs a constant for each column of a unique key)"

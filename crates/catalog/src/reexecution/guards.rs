@@ -26,7 +26,12 @@ const TOTAL_FUNCTIONS: &str = "array_length array_position array_to_string bool 
     json_extract_ json_object_field json_object_field_ jsonb_array_element jsonb_array_element_ jsonb_exists jsonb_exists_ \
     jsonb_extract_ jsonb_object_field jsonb_object_field_ jsonb_typeof left length lower ltrim md5 num_nonnulls num_nulls \
     position rank replace right row_number rtrim setweight similarity starts_with strpos text textanycat textcat anytextcat \
-    to_char to_json to_jsonb to_tsvector ts_rank tsvector_concat unaccent upper varchar word_similarity";
+    to_char to_json to_jsonb to_tsvector ts_rank tsvector_concat unaccent upper varchar word_similarity \
+    array_to_json json_build_array jsonb_build_array jsonb_strip_nulls octet_length quote_ident quote_literal quote_nullable \
+    reverse row_to_json string_to_array translate";
+/// Those that have a result for any stored value in their first argument.
+const TEXT_FUNCTIONS: &str =
+    "lpad regexp_match regexp_replace regexp_split_to_array rpad split_part substr substring";
 /// Those that fail only if their result is beyond the range of its type.
 const OVERFLOW_FUNCTIONS: &str = "abs age ceil float4 float8 floor int2 int4 int8 numeric round timestamp timestamptz timezone trunc";
 const OVERFLOW_OPERATORS: [&str; 3] = ["+", "-", "*"];
@@ -67,6 +72,33 @@ fn is_conjunction(node: &Tree) -> bool {
     node.get_kind() == "BOOLEXPR" && node.get_text("boolop") == "and"
 }
 
+/// Whether `node` is a test of a subquery or its negation, which PostgreSQL can run as a join.
+fn is_subquery_test(node: &Tree) -> bool {
+    match (node.get_kind(), node.get_list("args")) {
+        ("BOOLEXPR", [operand]) => is_subquery_test(operand),
+        (kind, _) => kind == "SUBLINK",
+    }
+}
+
+/// Whether the call `node` of the built-in function `name` can fail only on `arguments` that read no row.
+fn has_safe_arguments(name: &str, node: &Tree, arguments: &[Value]) -> bool {
+    let reads_no_row = |argument: &Value| argument.sources.is_empty();
+    match name {
+        // A key must not be NULL.
+        "json_build_object" | "jsonb_build_object" => arguments.iter().step_by(2).all(reads_no_row),
+        // `%I` fails on NULL, and `*` takes a width from an argument.
+        "format" => node.get_list("args").first().is_some_and(|template| {
+            let has_byte = |byte: &u8| {
+                template
+                    .get_list("constvalue")
+                    .contains(&Tree::Token(byte.to_string().as_str().into()))
+            };
+            template.get_kind() == "CONST" && !b"I*".iter().any(has_byte)
+        }),
+        _ => has_name(TEXT_FUNCTIONS, name) && arguments.iter().skip(1).all(reads_no_row),
+    }
+}
+
 impl<'t> Translator<'_, 't> {
     /// Adds to `value` that `node`, with `arguments`, can fail. `function` is the name of its function, and whether
     /// that is built in or an extension's.
@@ -100,7 +132,9 @@ impl<'t> Translator<'_, 't> {
                 let is_overflow = has_name(OVERFLOW_FUNCTIONS, name);
                 let is_jsonb_cast = (is_overflow || name == "bool")
                     && node.get_list("args").iter().any(|argument| get_type(argument) == JSONB_OID);
-                if has_name(TOTAL_FUNCTIONS, name) && !is_jsonb_cast {
+                let is_total =
+                    has_name(TOTAL_FUNCTIONS, name) || has_safe_arguments(name, node, arguments);
+                if is_total && !is_jsonb_cast {
                     return;
                 }
                 (name, is_overflow && !is_jsonb_cast)
@@ -179,7 +213,11 @@ impl<'t> Translator<'_, 't> {
         let start = self.get_start();
         let mut condition = self.translate_condition(node, scope, block, &[])?;
         let is_outermost = |failure: &mut Failure| failure.relation < relation_count;
-        let is_deferred = self.guards.failures.extract_if(start.1.., is_outermost).count() > 0;
+        let failures = Vec::from_iter(self.guards.failures.extract_if(start.1.., is_outermost));
+        // An overflow is tolerated where a deferral would lose a claim, or turn a join into a scan per row.
+        let is_restriction =
+            is_subquery_test(node) || self.has_claim(std::slice::from_ref(&condition));
+        let is_deferred = failures.iter().any(|failure| !(failure.is_overflow && is_restriction));
         if is_deferred {
             condition = Expr::Or(vec![condition, create_unknown_expr()]);
         }

@@ -20,9 +20,6 @@ const SCHEMA: &str = "
         country text, template_id int REFERENCES templates, item_id int REFERENCES items);
     CREATE TABLE tasks (id int PRIMARY KEY, job_id int REFERENCES jobs, position int, is_done boolean);
     CREATE TABLE comments (id int PRIMARY KEY, subject_type text, subject_id int);
-    CREATE TABLE alerts (id int PRIMARY KEY, subject_type text, subject_id int, status text, user_id int);
-    CREATE INDEX ON alerts (subject_type, subject_id);
-    CREATE INDEX ON alerts (status, user_id);
     CREATE TABLE countries (code text PRIMARY KEY, name text);
     CREATE TABLE profiles (id int PRIMARY KEY, name text);
     CREATE TABLE stars (owner_id int, job_id int REFERENCES jobs, PRIMARY KEY (owner_id, job_id));
@@ -42,7 +39,7 @@ const ACCESS: &str = "
     link: jobs.id -> tasks.job_id, comments.subject_id
     link: templates.id -> items.template_id
     link: profiles.id -> jobs.owner_id
-    polymorphic: comments.subject_id by subject_type, alerts.user_id by nothing
+    polymorphic: comments.subject_id by subject_type
     public: templates where owner_id is null";
 const ROLE: &str = "-- policies of: signed_in\n";
 const OWN_JOB: &str = "jobs.id = :job_id AND jobs.owner_id = :auth_owner";
@@ -130,13 +127,6 @@ async fn claim_restricts_a_reexecuted_query_as_it_does_a_maintained_one() {
     }
     let sql = "SELECT id FROM (SELECT id, lower(team) AS team FROM job_list ORDER BY id {}) AS own WHERE team = :auth_team";
     check_variants(sql, &["LIMIT 1"], &[""]).await;
-}
-
-#[tokio::test]
-async fn column_that_is_indexed_like_a_polymorphic_reference_needs_its_type_or_a_declaration() {
-    let accepted = ["subject_id = :auth_owner AND subject_type = 'User'", "user_id = :auth_owner"];
-    check_variants("SELECT id FROM alerts WHERE {}", &["subject_id = :auth_owner"], &accepted)
-        .await;
 }
 
 #[tokio::test]

@@ -44,7 +44,9 @@ impl WriteLog {
         Ok(verdict)
     }
 
+    /// A write that already counts as applied stays so, also if a query opens with older stored rows.
     pub fn set_reflected_id(&mut self, id: MutationId) {
+        let id = id.max(self.verdicts.verified_id.min(self.reflected_id));
         if std::mem::replace(&mut self.reflected_id, id) < id {
             self.report_verdicts();
         }

@@ -181,11 +181,18 @@ impl BoundStatement {
         }
     }
 
-    /// A column number and the values of which the filter requires one. An argument usually selects
-    /// fewer rows than a literal does, and a claim selects all that the device has.
-    pub fn find_lookup(&self, parameters: &[Value]) -> Option<(usize, Vec<Value>)> {
-        let conjuncts = self.plan.filter.iter().flatten();
-        let equalities = conjuncts.filter_map(|conjunct| match conjunct {
+    /// Whether the statement has a value, or a list of values, for each column of its table's key.
+    pub fn names_keys(&self) -> bool {
+        let table = &self.tables[0];
+        let is_named = |&key: &usize| {
+            self.iter_equalities().any(|(column, ..)| table.columns[column.column] == key)
+        };
+        self.plan.has_key() || table.key.iter().all(is_named)
+    }
+
+    /// Each column that the filter equates with a value, and whether that value is a list.
+    fn iter_equalities(&self) -> impl Iterator<Item = (muster_plan::ColumnRef, &Expr, bool)> {
+        self.plan.filter.iter().flatten().filter_map(|conjunct| match conjunct {
             Expr::CompareArray { comparison, is_all: false, left, array } => {
                 let &Expr::Column(column) = &**left else { return None };
                 let is_equality =
@@ -193,10 +200,15 @@ impl BoundStatement {
                 (is_equality && !array.has_column()).then_some((column, &**array, true))
             }
             _ => conjunct.find_parameter_equality().map(|(column, value)| (column, value, false)),
-        });
+        })
+    }
+
+    /// A column number and the values of which the filter requires one. An argument usually selects
+    /// fewer rows than a literal does, and a claim selects all that the device has.
+    pub fn find_lookup(&self, parameters: &[Value]) -> Option<(usize, Vec<Value>)> {
         let is_claim =
             |expr: &Expr| matches!(expr, Expr::Parameter(index) if self.claims.contains(index));
-        let (column, value, is_list) = equalities.min_by_key(|(_, value, _)| {
+        let (column, value, is_list) = self.iter_equalities().min_by_key(|(_, value, _)| {
             (value.contains(is_claim), matches!(value, Expr::Literal(..)))
         })?;
         let scope = StatementScope { target: &[], rows: &[], parameters };
