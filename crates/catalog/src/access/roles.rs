@@ -14,7 +14,8 @@ impl Statement<'_> {
         let is_role_claim = |index: usize| {
             let is_role_test = |expr: &Expr| {
                 matches!(expr, Expr::Compare { left, right, .. } | Expr::CompareArray { left, array: right, .. }
-                    if **left == Expr::Parameter(index) && matches!(**right, Expr::Literal(..)))
+                    if matches!((&**left, &**right),
+                        (Expr::Parameter(claim), Expr::Literal(..)) | (Expr::Literal(..), Expr::Parameter(claim)) if *claim == index))
             };
             self.iter_conditions()
                 .any(|item| *item == Expr::Parameter(index) || item.contains(is_role_test))
