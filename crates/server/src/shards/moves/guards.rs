@@ -24,10 +24,15 @@ fn format_function_prefix(key: &str) -> String {
     format!("guard_key_{:016x}_", hash_key(key))
 }
 
+/// The guard of a purged key outlives the names in its text. Once one is gone, it must not fail the writes of other keys.
+const RENAME_HANDLER: &str =
+    "EXCEPTION WHEN undefined_column OR undefined_table OR invalid_schema_name THEN NULL;";
+
+/// `handler` is the exception clause of the test of a row's key, and can be empty.
 async fn create_triggers(
     client: &Client,
     layout: &Layout,
-    key: &str,
+    (key, handler): (&str, &str),
     is_guarded: impl Fn(&Table) -> bool,
     progress: Progress<'_>,
 ) -> Result<(), ServerError> {
@@ -44,7 +49,7 @@ async fn create_triggers(
         let literal = &layout.key_literal;
         let statements = format!(
             "IF muster.is_moving_key({literal}) THEN RETURN NULL; END IF;
-             IF {condition} THEN PERFORM muster.require_key({literal}); END IF;"
+             BEGIN IF {condition} THEN PERFORM muster.require_key({literal}); END IF; {handler} END;"
         );
         let (name, function_prefix) = (format_trigger_name(key), format_function_prefix(key));
         Trigger { name, function_prefix, statements }
@@ -62,7 +67,7 @@ pub(super) async fn guard_copy(
     progress: Progress<'_>,
 ) -> Result<(), ServerError> {
     let is_guarded = |table: &Table| table.is_moved() || layout.is_parent(table);
-    create_triggers(client, layout, key, is_guarded, progress).await?;
+    create_triggers(client, layout, (key, ""), is_guarded, progress).await?;
     drop_constraints(client, key, progress).await
 }
 
@@ -89,7 +94,7 @@ pub(super) async fn guard_purged_key(
     let is_guarded = |table: &Table| {
         table.is_moved() && layout.find_parent(table).is_some_and(|parent| parent.is_shared)
     };
-    create_triggers(client, layout, key, is_guarded, progress).await?;
+    create_triggers(client, layout, (key, RENAME_HANDLER), is_guarded, progress).await?;
     let kept_tables = Vec::from_iter(layout.tables.iter().filter(|table| is_guarded(table)));
     drop_triggers(client, &format_function_prefix(key), &kept_tables, progress).await
 }
