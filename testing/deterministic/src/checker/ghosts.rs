@@ -90,7 +90,9 @@ impl World {
                 parent.is_none_or(|parent| parent.has_row(key))
                     && shown.result.is_awaiting_confirmation
                     && row.has_pending_writes()
-                    && targets.iter().any(|target| target.is_root_row(shown.plan, key))
+                    && targets.iter().any(|target| {
+                        target.write.reported_at.is_none() && target.is_root_row(shown.plan, key)
+                    })
             });
             if is_kept_by_parent
                 && (has_admitting_write || previous.is_none_or(|item| !item.is_live))

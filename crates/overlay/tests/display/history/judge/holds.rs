@@ -28,10 +28,14 @@ impl Case<'_> {
     /// verdicts on all writes of that time. Only a write that was made after it had left can then bring it back.
     pub(super) fn has_left_during_hold(&self, key: &[u8]) -> bool {
         let mut checkpoints = self.history.withheld.get(&self.id).into_iter().flatten();
-        checkpoints.any(|(version, last_id)| {
-            let (entries, _) = self.query.fetch_entries(&self.history.versions[*version].database);
-            *last_id <= self.confirmed.progress.watermark
-                && !entries.contains_key(key)
+        let is_member = |version: usize| {
+            self.query.fetch_entries(&self.history.versions[version].database).0.contains_key(key)
+        };
+        checkpoints.any(|&(version, last_id)| {
+            last_id <= self.confirmed.progress.watermark
+                && self.result.is_awaiting_confirmation
+                && (0..version).any(is_member)
+                && !is_member(version)
                 && !self.confirmed.entries.contains_key(key)
         })
     }
