@@ -9,21 +9,22 @@ row. From 1.7 million rows on, that exceeds the node's frame of 8 MiB. The node 
 Control: the list has 1,600,000 rows.
 """
 
+import json
 import time
 
-from harness import (
-    SETTLE_TIMEOUT_S,
-    TICKET_MUTATIONS,
-    TICKET_QUERIES,
-    TICKET_SCHEMA,
-    poll_until,
-    require_promise,
-    run_reproducer,
-    wait_until,
-)
+from harness import TICKET_MUTATIONS, TICKET_QUERIES, TICKET_SCHEMA, require_promise, run_reproducer, wait_until
 
 QUERIES = TICKET_QUERIES | {"codes": "SELECT id FROM codes WHERE owner_id = :auth_owner_id ORDER BY id LIMIT 1900000"}
-TIMEOUT_S = 2 * SETTLE_TIMEOUT_S
+TIMEOUT_S = 400
+
+
+def is_synced(device):
+    """The device answers no request while it stores the list."""
+    time.sleep(0.5)
+    print(json.dumps({"id": 1, "op": "get_status"}), file=device.process.stdin, flush=True)
+    status = device.replies.get(timeout=TIMEOUT_S)["status"]
+    require_promise("exceed" not in (status["last_error"] or ""), f"the device is not synced: {status['last_error']}")
+    return status["connection"] == "connected" and status["is_synced"]
 
 
 def check(cluster, has_trigger):
@@ -36,17 +37,11 @@ def check(cluster, has_trigger):
     node = cluster.start_node(has_proxy=False, view_size_mb=1024)
     device = cluster.open_device("next_tickets")
     device.send_request("subscribe", query="codes", args={}, is_preload=True)
-    wait_until(lambda: device.get_status()["is_synced"], "the device has the list", 120)
+    wait_until(lambda: is_synced(device), "the device has the list", TIMEOUT_S)
     node.stop()
     cluster.run_sql("DELETE FROM codes WHERE id = 1")
     node.start()
-
-    def is_synced():
-        time.sleep(0.5)
-        status = device.get_status()
-        return status["connection"] == "connected" and status["is_synced"]
-    require_promise(poll_until(is_synced, TIMEOUT_S), f"{TIMEOUT_S} s after the restart, the device is not synced: {device.get_status()['last_error']}; "
-                                                      f"it has connected {sum(event.get('connection') == 'connected' for event in device.events)} times")
+    wait_until(lambda: is_synced(device), "the device has the list after the restart", TIMEOUT_S)
 
 
 run_reproducer(check, known_failure="the device is not synced")

@@ -105,7 +105,7 @@ async fn plan_and_description_of_a_transaction_are_those_of_its_concatenated_sql
         fixture.run_sql(&format!(
             r#"SET muster.call_ids = '{{{}}}';
                SELECT regexp_replace(regexp_replace(
-                   (own - '{{sql, role, call_number, call_name, call_statement}}'::text[])::text,
+                   (own - '{{sql, role, call_number, call_name, call_statement, search_path}}'::text[])::text,
                    '_comparison": "[0-9 ]+ (\d+)"', '_comparison": "\1"', 'g'), '"has_role": \w+', '', 'g')
                FROM muster.find_mutation({id}), jsonb_array_elements(statements) AS own"#,
             ids.join(",")
