@@ -149,7 +149,8 @@ fn a_write_of_a_device_that_has_the_file_repairs_the_damaged_copy_of_the_server(
         cluster.run_sql(sql);
         assert!(!file.is_in_database(&cluster));
         device.mutate("add_photo", json!({"id": id, "hash": file.hash, "caption": "Again"}));
+        // The file is due only once the write is accepted.
+        wait_until("the server's copy is repaired", || file.is_in_database(&cluster));
         device.wait_for_uploads();
-        assert!(file.is_in_database(&cluster));
     }
 }
