@@ -49,7 +49,7 @@ DROP FUNCTION IF EXISTS muster.has_triggers, muster.list_constraint_guards, must
     muster.create_lower_json, muster.list_lower_values, muster.list_nearby_values, muster.is_refused_by_value, muster.run_guard_trial,
     muster.get_name_prefix, muster.are_amounts_or_stamps, muster.may_show_comparison, muster.is_only_stored, muster.are_only_stored,
     muster.run_doubtful_mutation, muster.find_constraint_doubt, muster.has_key_violation_in_row, muster.has_skipping_statement,
-    muster.list_unknown_skips;
+    muster.list_unknown_skips, muster.has_repeatable_error;
 
 -- The roles of existing nodes keep working.
 DO $$

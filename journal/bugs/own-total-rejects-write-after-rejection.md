@@ -1,0 +1,13 @@
+# A device's own update of a total rejects its writes after a rejection
+
+Found by an independent test, by a model. With no other writer, one invalid line gets each later line of its job `dependency_rejected`, if an undeclared trigger keeps the job's total. 0.4.0 applied them.
+
+## Cause
+
+No write is traced before a rejection, so the trigger's update is unchecked, and the device's own version then counts as unseen.
+
+## State
+
+Open. Not attempted. It has the cause of `own_call_before_rejection_rejects_write.py`. [The rule](../dependent-write-rule.md) stays, because these rejections are reported and the overwrites that it ended were not.
+
+Tests: `own_total_rejects_write_after_rejection.py`, which is expected to fail.
