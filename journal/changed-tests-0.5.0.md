@@ -13,4 +13,4 @@ Two models that wrote none of these changes judged them, by reading.
 | The simulation's ghost check | A derived query may show a row that its parent keeps for a write | The old rule was too strict, and the new one too loose. After the review, a rejected write does not count. It still takes a closed parent on trust. |
 | `statement_exceeds_memory_limit_of_set.py` | It asserts P3 again, and is expected to fail | Stricter. It could never have passed, which is corrected. |
 
-Not reviewed: the changes after those reviews, among them the last row's correction, the test of polymorphic indexes that left with its rule, and `search_path` as one more member that the test of a transaction's description ignores.
+Not reviewed: the changes after those reviews, among them the last row's correction, `a_job_whose_claim_alone_is_rejected_never_leaves_the_list`, which blocks its second write in the same way and keeps its assertions, the test of polymorphic indexes that left with its rule, and `search_path` as one more member that the test of a transaction's description ignores.

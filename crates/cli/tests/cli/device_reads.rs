@@ -146,8 +146,12 @@ fn a_job_whose_claim_alone_is_rejected_never_leaves_the_list() {
     proxy.hold_from_device(
         |message| matches!(message, ClientMessage::Push(push) if push.first_sequence > 1),
     );
-    device.wait_until("the claim is rejected", |_, status| status["rejection_count"] == 1);
-    proxy.release_messages();
+    cluster.wait_for_sql("SELECT count(*) FROM muster.rejections", "1");
+    // The device stores the rejection alone only if the next write to its row is blocked.
+    cluster.run_with_table_locked("jobs IN SHARE MODE", || {
+        proxy.release_messages();
+        device.wait_until("the claim is rejected", |_, status| status["rejection_count"] == 1);
+    });
     cluster.wait_until_settled(&mut device);
     assert_eq!(device.get_history(OPEN_JOBS, start, read_numbers), [[1, 2, 3, 4]]);
     assert_eq!(

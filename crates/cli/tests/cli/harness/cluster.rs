@@ -206,7 +206,7 @@ impl Deployment {
         wait_until(&format!("{sql} returns {expected}"), || self.run_sql(sql) == expected);
     }
 
-    /// Blocks every read and write of `table` while `action` runs.
+    /// Blocks every read and write of `table` while `action` runs, unless `table` ends with a weaker mode.
     pub fn run_with_table_locked(&self, table: &str, action: impl FnOnce()) {
         let psql = self.psql.clone();
         let sql = format!("BEGIN; LOCK TABLE {table}; SELECT pg_sleep(600);");
