@@ -19,4 +19,4 @@ and "I" is a model. "By reading" means that a model inferred the statement from 
 | Writes | [Throughput](push-throughput.md), [transaction boundaries](transaction-boundaries.md), [a transaction per backlog](backlog-transactions.md), [concurrent pushes](push-concurrency.md), [an application's transactions](application-transactions.md), [verdicts](write-verdicts.md), [verdicts without source text](verdicts-by-trial.md), [hidden dependencies](hidden-dependencies.md), [the rule that replaced their trials](dependent-write-rule.md), [an audit of decisions by text](decisions-by-text.md), [epochs](epoch-fence.md), [proving a position](commit-proofs.md), [restores](restores.md), [the restore rule](restore-rule.md) |
 | PostgreSQL | [Change stream](change-stream.md), [bulk transactions](bulk-transactions.md), [work that grows with the nodes](work-per-node.md), [failover](database-failover.md), [schema changes](schema-changes.md), [rolling upgrade](rolling-upgrade.md), [compatible migrations](compatible-migrations.md), [unsupported releases](unsupported-releases.md) |
 | Test tools | [Fleet simulator](simulator.md), [its size](fleet-size.md), [many machines](many-machines.md), [seeding](seeding.md), [local clusters](local-clusters.md), [checker](checker.md), [its speed](checker-speed.md), [deterministic simulation](simulation.md), [promise check](promise-check.md), [the test run](test-run.md) |
-| Findings | [Fault tests](fault-tests.md), [stricter checks](strict-checks.md), [stricter simulation](strict-simulation.md), [what the checks may accept](check-review.md), [the tests that changed in 0.4.0](changed-tests-0.4.0.md), [those of 0.5.0](changed-tests-0.5.0.md), [their exemptions](check-exemptions.md), [caveats](caveats.md), [costs that remain](remaining-costs.md), [memory under a cap](memory-under-a-cap.md), [the manual and the installations](manual-check.md), [outside check](outside-check.md), [that of 0.4.0](outside-check-0.4.0.md), [the code against its dependencies' manuals](documentation-check.md) |
+| Findings | [Fault tests](fault-tests.md), [stricter checks](strict-checks.md), [stricter simulation](strict-simulation.md), [what the checks may accept](check-review.md), [the tests that changed in 0.4.0](changed-tests-0.4.0.md), [those of 0.5.0](changed-tests-0.5.0.md), [their exemptions](check-exemptions.md), [caveats](caveats.md), [costs that remain](remaining-costs.md), [memory under a cap](memory-under-a-cap.md), [the manual and the installations](manual-check.md), [outside check](outside-check.md), [that of 0.4.0](outside-check-0.4.0.md), [of 0.5.0](outside-check-0.5.0.md), [the code against its dependencies' manuals](documentation-check.md) |

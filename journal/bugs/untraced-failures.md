@@ -13,3 +13,16 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | 37 quick promise checks shortly after 55ffd128, with other seeds and a workload that preferred pending rows | In one, a count had one job more than its list, which is a [limit of an offline result](../../docs/display-rules.md#limits-of-an-offline-result). In another, a claim of a closed job rightly took it out of the closed jobs, which the checker does not expect. |
 | `node_partition_long.toml` and `relay_node_partition_long.toml` on ea1082bc | Both passed, with a freshness maximum of 16.9 s, where the first's p99 was 5.1 s. A further run, with logs, had 5.9 s. The metric charges a change that no list has shown to the row's next change, and both runs have one seed, so that is the likely cause. |
 | `partition_hang.toml` and `partition_overflow.toml` on ea1082bc | Both passed, and the node detected the fault, but no device was delayed. A fault chooses its node by open files, and always hits the first partition, which probably had no device. These runs say nothing about devices, and nor did one of each on the node with the most open files. With two nodes of one partition each, the hang passed and delayed lists by 10.6 s. The overflow then ended with an error because the node did not report it, probably since one partition's queue is four times as large. |
+
+## Seen by the independent tests of 0.4.0
+
+None has a script of its own. The first three are from records of a load under faults.
+
+- A list moved back after changes of the catalog, and an exact total then used a large set's older value.
+- An undo did not restore a row of an `EXISTS` list, and another made a value unknown.
+- An outdated value appeared after a restore.
+- Sequences per depot with equal values hid a changed claim.
+- `statement_timestamp()` is the same in all statements of a write, which rejected a valid one.
+- After signing out on a full disk, a Node.js client stayed `connecting` for 35 s once, hung once, and failed to open four times.
+- A token's claims stayed in the store after signing out, beside a rejection and an undone write.
+- `restore_rule_protects_versions.py` failed three times with a push of over 25 s, each time on cores that a build shared.
