@@ -158,3 +158,17 @@ Here 40 Wicklow devices reconnect with 500 writes each. The method is that of th
 | Bytes per reconnect, with TLS | 67, 79, 71 kB | 116, 110, 127 kB |
 | Node CPU per device | 46, 48, 46 ms | 189, 186, 207 ms |
 | Database CPU | 4.4, 4.6, 4.4 s | 18.1, 15.7, 19.3 s |
+
+## 0.5.0
+
+S1 with seed 1, on c9691df8 and 1893452f alternately, on an otherwise idle 32-core AMD EPYC machine. Every run applied 113,311 writes, rejected 6,572 and had no violation.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Lists at p99, ms | 2,164, 1,012, 689 | 4,699, 4,403, 3,437 |
+| Lists at p50, ms | 858, 567, 374 | 1,271, 1,621, 1,228 |
+| Database, CPU seconds | 46.9, 48.1, 44.6 | 72.3, 71.0, 66.1 |
+| Nodes, CPU seconds | 35.9, 40.1, 39.2 | 42.1, 41.2, 40.5 |
+
+The fixes were not timed apart, and nothing was profiled. The suspect is the bookkeeping of [the rule for dependent writes](dependent-write-rule.md), which now
+reaches Wicklow's writes: a basis in each push, the observation of writes with triggers, and a row in `device_commits`.

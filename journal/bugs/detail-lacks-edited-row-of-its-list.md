@@ -6,8 +6,10 @@
 
 **Cause.** A row that the parent only retained could stay in a derived query, but not enter one.
 
-**Fix.** A derived query shows such a row if its last confirmed entry or its writes pass the filter, and awaits confirmation. A first attempt tested only the shown values. The deterministic simulation then found rows that entered through another writer's change.
+**Open.** A fix let such a row enter if its last confirmed entry or its writes pass the filter, in about 20 lines of `derived/decision.rs`. The script then held. A first attempt tested only
+the shown values, and the deterministic simulation found rows that entered through another writer's change.
 
-**Cost.** None.
+That fix was undone. The fleet's checker reported 20 ghosts in one of two runs of `boards.toml`, all of one edited card in two derived lists. By reading, that is the intended row: the
+checker lets a row stay only in a result that has shown it. The simulation's checker had needed an exemption too, which a review found too loose. Both must first learn the parent's history, also while it is closed.
 
-**Test.** `detail_lacks_edited_row_of_its_list.py`.
+**Test.** `detail_lacks_edited_row_of_its_list.py`, which is expected to fail.

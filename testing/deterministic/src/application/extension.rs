@@ -58,12 +58,16 @@ SELECT id, status, {number}, {order}, tag FROM {table} WHERE {OWNED_CONDITION};
 SELECT id, {link}, tag, CAST('{padding}' AS text) AS padding FROM {table} WHERE {WIDE_CONDITION};\n"
         );
         let mut equivalents_sql = String::new();
-        for (name, columns, rest) in [
-            ("linked_wide_rows", *link, format!("{link} = 1")),
-            ("first_owned_rows", order, format!("status = 1 ORDER BY {order} DESC, id LIMIT 2")),
-            ("small_owned_rows", "status", format!("{number} < 2")),
+        for (name, parent, columns, rest) in [
+            ("linked_wide_rows", WIDE_QUERY, *link, format!("{link} = 1")),
+            (
+                "first_owned_rows",
+                "owned_rows",
+                order,
+                format!("status = 1 ORDER BY {order} DESC, id LIMIT 2"),
+            ),
+            ("small_owned_rows", "owned_rows", "status", format!("{number} < 2")),
         ] {
-            let parent = find_parent_name(name).expect("the query is derived");
             let inherited = if parent == WIDE_QUERY { WIDE_CONDITION } else { OWNED_CONDITION };
             let start = format!("-- name: {name}\nSELECT id, {columns}, tag FROM");
             queries_sql += &format!("{start} {parent} WHERE {rest};\n");
@@ -84,14 +88,5 @@ SELECT r.id, r.status, r.tag FROM {table} AS r WHERE r.owner_id = :auth_user_id 
         // A generated schema may have no foreign key on `child_link`, so `r` does not restrict `c`.
         let annotation = format!("\n-- unrestricted: {child}");
         vec![create_version("", ""), create_version(&annotation, &subquery)]
-    }
-}
-
-/// The parent of the derived query `name`.
-pub(crate) fn find_parent_name(name: &str) -> Option<&'static str> {
-    match name {
-        "linked_wide_rows" => Some(WIDE_QUERY),
-        "first_owned_rows" | "small_owned_rows" => Some("owned_rows"),
-        _ => None,
     }
 }

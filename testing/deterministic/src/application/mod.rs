@@ -5,8 +5,8 @@ mod wicklow;
 
 use std::sync::{Arc, LazyLock, OnceLock};
 
+pub(crate) use extension::FAVOURED_QUERIES;
 use extension::{Extension, WIDE_QUERY};
-pub(crate) use extension::{FAVOURED_QUERIES, find_parent_name};
 use muster_plan::{
     Catalog, DefinitionId, JsonObject, MutationPlan, Name, Parameter, QueryPlan, Value,
 };

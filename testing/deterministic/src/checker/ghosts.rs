@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 
 use super::observed::Shown;
 use super::pending::{Target, list_targets};
-use crate::application::{bind_query, find_parent_name};
+use crate::application::bind_query;
 use crate::world::{Step, World};
 use crate::{Promise, Violation};
 
@@ -82,24 +82,7 @@ impl World {
                 continue;
             }
             let targets = list_targets(self.get_unreflected_writes(device, shown), shown.plan);
-            let has_admitting_write =
-                targets.iter().any(|target| can_admit(target, shown.plan, key));
-            // A row that the parent keeps for a write follows into a derived query that opens, or by a write.
-            let is_kept_by_parent = find_parent_name(&shown.plan.name).is_some_and(|name| {
-                let parent = observed.shown.get(name).filter(|parent| parent.is_live);
-                parent.is_none_or(|parent| parent.has_row(key))
-                    && shown.result.is_awaiting_confirmation
-                    && row.has_pending_writes()
-                    && targets.iter().any(|target| {
-                        target.write.reported_at.is_none() && target.is_root_row(shown.plan, key)
-                    })
-            });
-            if is_kept_by_parent
-                && (has_admitting_write || previous.is_none_or(|item| !item.is_live))
-            {
-                continue;
-            }
-            if !has_admitting_write {
+            if !targets.iter().any(|target| can_admit(target, shown.plan, key)) {
                 let detail = format!(
                     "device {device} shows {shown}; no write can admit {:?}",
                     row.get_values()
