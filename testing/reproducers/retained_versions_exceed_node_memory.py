@@ -3,9 +3,8 @@
 A team of 30 devices has shown one list of the 50 newest reports, with 600 kB each. The list's rows are replaced
 again and again, and between two replacements one device connects, syncs and goes offline.
 
-Cause: `Registry::retain_version` (views/src/registry.rs) keeps the last version of each disconnected device, up to twice the view's
-peak subscriber count. `VersionStore::get_memory_bytes` (views/src/version.rs) counts 32 bytes for each entry of such a version,
-whatever the rows' size and however many have changed. So `view_memory_mb` never evicts them.
+The node keeps the last version of each disconnected device. `VersionStore` (views/src/version_store.rs) must count the rows that
+only such a version has, so that `view_memory_mb` evicts them.
 
 Control: the list's rows stay the same.
 """
@@ -54,4 +53,4 @@ def read_view_memory_mb(node):
     return round(sum(float(line.split()[-1]) for line in lines if line.startswith("muster_view_memory_bytes")) / 2**20)
 
 
-run_reproducer(check, known_failure="above the formula")
+run_reproducer(check)

@@ -1,10 +1,10 @@
 """P4, ST1, LS6: a list within `view_row_count_max` and `view_size_mb` settles after a node's restart.
 
 A device preloads a list of 1,800,000 rows, below the default of 2,000,000, on a node with `view_size_mb = 1024`. While the
-node is down, one row changes. The node then closes each of the device's connections, and the list stays stale for good.
+node is down, one row changes.
 
-Cause: `Queries::send_summaries` (device/src/queries/subscriptions.rs) sends one `Summary` with a varint of about 5 bytes for each
-row. From 1.7 million rows on, that exceeds the node's frame of 8 MiB. The node closes the connection, and asks again on the next.
+A `Summary` has a varint of about 5 bytes for each row, which exceeds the node's frame of 8 MiB from 1.7 million rows on. So
+`Queries::send_summaries` (device/src/queries/subscriptions.rs) must omit the rows beyond a limit.
 
 Control: the list has 1,600,000 rows.
 """
@@ -44,4 +44,4 @@ def check(cluster, has_trigger):
     wait_until(lambda: is_synced(device), "the device has the list after the restart", TIMEOUT_S)
 
 
-run_reproducer(check, known_failure="the device is not synced")
+run_reproducer(check)

@@ -20,6 +20,10 @@ use crate::staged_change::StagedChange;
 use crate::store::{CheckpointRecord, RecordId};
 use crate::{Error, JsonObject, MutationId, QueryId, QueryResult, QueryStatus, Rows, Time};
 
+/// A summary has at most 5 bytes for each entry, and must fit a node's frame of 8 MiB. The node
+/// sends the entries that it omits again.
+pub(crate) const SUMMARY_ENTRY_COUNT_MAX: usize = 1 << 20;
+
 /// The promise is 5 s, and a timeout can be handled late.
 const CURRENT_AGE_MAX: Duration = Duration::from_millis(4900);
 
@@ -134,7 +138,7 @@ pub(crate) struct Subscription {
     pub id: SubscriptionId,
     /// The digest and exhaustiveness of the membership that the node assumes, if any.
     pub base: Option<(Digest, bool)>,
-    /// The keys in the order of the summary that was sent.
+    /// The keys in the order of the summary that was sent, and then those that it omits.
     pub summary_keys: Option<Vec<Bytes>>,
     pub staged: Option<StagedChange>,
     /// A checkpoint was stored without this query, so the next ones do not wait for it.
@@ -352,6 +356,8 @@ impl Subscription {
                 for index in removed_indexes {
                     editor.set_entry(keys.get(index as usize)?.clone(), None);
                 }
+                let omitted_keys = keys.into_iter().skip(SUMMARY_ENTRY_COUNT_MAX);
+                omitted_keys.for_each(|key| editor.set_entry(key, None));
                 entries.into_iter().try_for_each(|entry| editor.put_entry(entry))?;
             }
         }

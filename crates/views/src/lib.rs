@@ -38,6 +38,7 @@ mod slice;
 mod subscription;
 mod verdicts;
 mod version;
+mod version_store;
 mod view;
 mod work;
 

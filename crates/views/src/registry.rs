@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use muster_plan::{DefinitionId, QueryPlan, Value, encode_row};
+use muster_protocol::Digest;
 use muster_stream::Owner;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -111,6 +112,17 @@ impl Registered {
     fn is_shared(&self) -> bool {
         const PRIVATE_SUBSCRIBER_COUNT_MAX: usize = 4;
         self.subscribers.len().max(self.sibling_count) > PRIVATE_SUBSCRIBER_COUNT_MAX
+    }
+
+    fn get_version_count_max(&self) -> usize {
+        self.subscriber_count_peak * 2 + 2
+    }
+
+    /// A view with subscribers is about to publish its changes, which frees the outdated entries.
+    fn measure_memory(&self) -> usize {
+        let is_idle = self.subscribers.is_empty();
+        self.view.get_memory_bytes()
+            + if is_idle { self.view.versions.get_outdated_bytes() } else { 0 }
     }
 }
 
@@ -350,12 +362,17 @@ impl Registry {
 
     /// Keeps a version from which a disconnected device may resume.
     pub fn retain_version(&mut self, id: ViewId, version: Arc<Version>) {
-        /// Bounds the pointers of one view's retained versions to 8 MB.
-        const ENTRY_COUNT_MAX: usize = 1_000_000;
         let Some(registered) = self.views.get_mut(id) else { return };
-        let count_max = (registered.subscriber_count_peak * 2)
-            .min(ENTRY_COUNT_MAX / version.entries.len().max(1));
-        registered.view.versions.retain(version, count_max + 2);
+        let count_max = registered.get_version_count_max();
+        registered.view.versions.retain(version, count_max, self.now);
+        self.record_memory(id);
+    }
+
+    /// The version with `digest`, which a reconnecting device has.
+    pub fn resume_version(&mut self, id: ViewId, digest: Digest) -> Option<Arc<Version>> {
+        let registered = self.views.get_mut(id)?;
+        let count_max = registered.get_version_count_max();
+        registered.view.versions.resume(digest, count_max, self.now)
     }
 
     pub fn publish(&mut self, id: ViewId) -> Option<Arc<Version>> {
@@ -457,9 +474,10 @@ impl Registry {
 
     /// Flushes the changed views, wakes their subscribers and evicts idle views over the budget.
     pub fn flush(&mut self) {
-        let byte_count_max = self.view_byte_count_max;
+        let (byte_count_max, now) = (self.view_byte_count_max, self.now);
         for id in std::mem::take(&mut self.unflushed_views) {
             self.update_view(id, |view, events| {
+                view.versions.release_expired(now);
                 view.flush(events)?;
                 view.check_size(byte_count_max).map(|()| false)
             });
@@ -495,17 +513,24 @@ impl Registry {
         self.unflushed_views.clone().into_iter().for_each(|id| self.account_memory(id));
     }
 
+    /// Returns the view's previous size.
+    fn record_memory(&mut self, id: ViewId) -> Option<usize> {
+        let registered = self.views.get_mut(id)?;
+        let size = registered.measure_memory();
+        let old_size = std::mem::replace(&mut registered.memory_bytes, size);
+        self.memory_bytes = self.memory_bytes - old_size + size;
+        if !registered.subscribers.is_empty() {
+            self.subscribed_bytes = self.subscribed_bytes - old_size + size;
+        }
+        Some(old_size)
+    }
+
     /// Records a view's size, and fails the view if it has grown while the others fill the budget.
     fn account_memory(&mut self, id: ViewId) {
         const SMALL_VIEW_BYTES_MAX: usize = 1 << 20;
-        let Some(registered) = self.views.get_mut(id) else { return };
-        let size = registered.view.get_memory_bytes();
-        let old_size = std::mem::replace(&mut registered.memory_bytes, size);
-        self.memory_bytes = self.memory_bytes - old_size + size;
-        let is_subscribed = !registered.subscribers.is_empty();
-        if is_subscribed {
-            self.subscribed_bytes = self.subscribed_bytes - old_size + size;
-        }
+        let Some(old_size) = self.record_memory(id) else { return };
+        let registered = &self.views[id];
+        let (size, is_subscribed) = (registered.memory_bytes, !registered.subscribers.is_empty());
         if size <= old_size || registered.view.program.is_verdict {
             return;
         }
@@ -552,9 +577,10 @@ impl Registry {
         self.evict_idle_views(memory_bytes_max);
         if self.memory_bytes > memory_bytes_max && self.next_reclaim_at <= self.now {
             self.next_reclaim_at = self.now + Duration::from_secs(1);
-            for Registered { view, memory_bytes, subscribers, .. } in self.views.values_mut() {
-                view.versions.release_unused();
-                let size = view.get_memory_bytes().min(*memory_bytes);
+            for registered in self.views.values_mut() {
+                registered.view.versions.release_unused();
+                let size = registered.measure_memory().min(registered.memory_bytes);
+                let Registered { memory_bytes, subscribers, .. } = registered;
                 let released_size = std::mem::replace(memory_bytes, size) - size;
                 self.memory_bytes -= released_size;
                 self.subscribed_bytes -= if subscribers.is_empty() { 0 } else { released_size };

@@ -33,8 +33,12 @@ impl KeyedRow {
         ThinArc::strong_count(&self.0) > 1
     }
 
+    pub fn has_same_allocation(&self, other: &Self) -> bool {
+        self.0.ptr() == other.0.ptr()
+    }
+
     pub fn is_same(&self, other: &Self) -> bool {
-        self.0.ptr() == other.0.ptr() || self.0.slice == other.0.slice
+        self.has_same_allocation(other) || self.0.slice == other.0.slice
     }
 
     /// The allocation, its allocator overhead and two pointers to it.

@@ -5,8 +5,7 @@
 //! was away costs one change.
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 use foldhash::HashMap;
@@ -25,120 +24,70 @@ pub(crate) struct Version {
     pub byte_count: usize,
     /// The size of all entries that its view's versions have added or removed, up to this one.
     changed_byte_count: usize,
+    /// The memory of the entries.
+    pub memory_bytes: usize,
+    /// The memory of all entries that its view's versions have stopped pointing to, up to this one.
+    pub released_bytes: usize,
     /// By entry. When a node dies, all subscribers of a shared view reconcile with one version.
     short_hashes: OnceLock<Box<[u32]>>,
 }
 
-#[derive(Default)]
-pub(crate) struct VersionStore {
-    latest: Option<Arc<Version>>,
-    /// Earlier versions, which live while a session or `retained` holds them.
-    earlier: Vec<Weak<Version>>,
-    /// Versions with the number of disconnected devices that may resume from each, oldest first.
-    retained: VecDeque<(Arc<Version>, usize)>,
-    /// The changes from the last bases to `latest`, each shared by the subscribers that have that base.
-    cached_deltas: Vec<(Digest, SharedChange)>,
-}
-
-impl VersionStore {
-    pub fn get_latest(&self) -> Option<&Arc<Version>> {
-        self.latest.as_ref()
-    }
-
-    /// Makes `entries` the latest version, unless they already are.
-    pub fn update(&mut self, entries: &[KeyedRow], is_exhaustive: bool) -> Arc<Version> {
-        let (previous, was_exhaustive, mut digest) = match &self.latest {
-            Some(latest) => (&*latest.entries, latest.is_exhaustive, latest.digest),
-            None => (&[][..], is_exhaustive, Digest::new(is_exhaustive)),
-        };
-        let (removed, added) = compare_entries(previous, entries);
-        if let Some(latest) = &self.latest
-            && removed.is_empty()
-            && added.is_empty()
-            && was_exhaustive == is_exhaustive
-        {
-            return latest.clone();
-        }
-        removed.iter().for_each(|entry| digest.remove_entry(entry));
-        added.iter().for_each(|entry| digest.add_entry(entry));
-        digest.change_exhaustive(was_exhaustive, is_exhaustive);
-        let [removed_bytes, added_bytes] =
-            [removed, added].map(|entries| entries.iter().map(|entry| entry.len()).sum::<usize>());
-        let (byte_count, changed_byte_count) = self
-            .latest
-            .as_ref()
-            .map_or((0, 0), |latest| (latest.byte_count, latest.changed_byte_count));
-        let version = Arc::new(Version {
-            byte_count: byte_count + added_bytes - removed_bytes,
-            changed_byte_count: changed_byte_count + added_bytes + removed_bytes,
-            entries: entries.into(),
-            is_exhaustive,
-            digest,
-            short_hashes: OnceLock::new(),
-        });
-        if let Some(previous) = self.latest.replace(version.clone()) {
-            self.earlier.retain(|version| version.strong_count() > 0);
-            self.earlier.push(Arc::downgrade(&previous));
-        }
-        self.cached_deltas.clear();
-        version
-    }
-
-    /// Finds the version that a reconnecting device has, and ends its retention for that device.
-    pub fn resume(&mut self, digest: Digest) -> Option<Arc<Version>> {
-        if let Some(index) = self.find_retained_index(digest) {
-            let (version, device_count) = &mut self.retained[index];
-            *device_count -= 1;
-            return match device_count {
-                0 => self.retained.remove(index).map(|(version, _)| version),
-                _ => Some(version.clone()),
-            };
-        }
-        let earlier = self.earlier.iter().filter_map(Weak::upgrade);
-        self.latest.clone().into_iter().chain(earlier).find(|version| version.digest == digest)
-    }
-
-    /// Keeps `version` for a device that disconnected, among at most `count_max` distinct ones.
-    pub fn retain(&mut self, version: Arc<Version>, count_max: usize) {
-        if let Some(index) = self.find_retained_index(version.digest) {
-            self.retained[index].1 += 1;
-            return;
-        }
-        self.retained.reserve_exact(1);
-        self.retained.push_back((version, 1));
-        if self.retained.len() > count_max {
-            self.retained.pop_front();
-        }
-    }
-
-    fn find_retained_index(&self, digest: Digest) -> Option<usize> {
-        self.retained.iter().position(|(version, _)| version.digest == digest)
-    }
-
-    /// Forgets the earlier versions that no session holds.
-    pub fn release_unused(&mut self) {
-        self.retained.clear();
-        self.earlier.retain(|version| version.strong_count() > 0);
-    }
-
-    /// An estimate that assumes an eighth of each earlier version's entries to be outdated.
-    pub fn get_memory_bytes(&self) -> usize {
-        self.earlier.len() * self.latest.as_ref().map_or(0, |latest| latest.entries.len() * 32)
-    }
-
-    /// The change from the version with `base_digest` to the latest one.
-    pub fn share_change(&mut self, base_digest: Digest) -> SharedChange {
-        const DELTA_COUNT_MAX: usize = 4;
-        let index = self.cached_deltas.iter().position(|(digest, _)| *digest == base_digest);
-        let change = index.map(|index| self.cached_deltas.remove(index).1).unwrap_or_default();
-        self.cached_deltas.truncate(DELTA_COUNT_MAX - 1);
-        self.cached_deltas.reserve_exact(1);
-        self.cached_deltas.insert(0, (base_digest, change.clone()));
-        change
-    }
+/// What `Version::create_successor` finds.
+pub(crate) enum Successor {
+    Changed(Version),
+    /// The memory of the version's entries of which the view has another copy.
+    Unchanged {
+        copied_bytes: usize,
+    },
 }
 
 impl Version {
+    pub fn create_empty(is_exhaustive: bool) -> Self {
+        Self {
+            entries: Box::default(),
+            is_exhaustive,
+            digest: Digest::new(is_exhaustive),
+            byte_count: 0,
+            changed_byte_count: 0,
+            memory_bytes: 0,
+            released_bytes: 0,
+            short_hashes: OnceLock::new(),
+        }
+    }
+
+    pub fn create_successor(&self, entries: &[KeyedRow], is_exhaustive: bool) -> Successor {
+        let Difference { removed, added, copied_bytes } = compare_entries(&self.entries, entries);
+        if removed.is_empty() && added.is_empty() && self.is_exhaustive == is_exhaustive {
+            return Successor::Unchanged { copied_bytes };
+        }
+        let mut digest = self.digest;
+        removed.iter().for_each(|entry| digest.remove_entry(entry.get_row()));
+        added.iter().for_each(|entry| digest.add_entry(entry.get_row()));
+        digest.change_exhaustive(self.is_exhaustive, is_exhaustive);
+        let [removed_bytes, added_bytes] = [&removed, &added]
+            .map(|entries| entries.iter().map(|entry| entry.get_row().len()).sum::<usize>());
+        let [removed_memory, added_memory] = [&removed, &added]
+            .map(|entries| entries.iter().map(|entry| entry.get_memory_bytes()).sum::<usize>());
+        Successor::Changed(Self {
+            entries: entries.into(),
+            is_exhaustive,
+            digest,
+            byte_count: self.byte_count + added_bytes - removed_bytes,
+            changed_byte_count: self.changed_byte_count + added_bytes + removed_bytes,
+            memory_bytes: self.memory_bytes + added_memory - removed_memory,
+            released_bytes: self.released_bytes + removed_memory + copied_bytes,
+            short_hashes: OnceLock::new(),
+        })
+    }
+
+    /// An upper bound of the memory that it does not share with `later`, a later version of its view.
+    pub fn estimate_unshared_bytes(&self, later: &Self) -> usize {
+        /// A pointer and a short hash.
+        const ENTRY_BYTES: usize = 12;
+        let row_bytes = later.released_bytes.abs_diff(self.released_bytes).min(self.memory_bytes);
+        size_of::<Self>() + self.entries.len() * ENTRY_BYTES + row_bytes
+    }
+
     /// An upper bound of the rows' bytes in the delta from `base`, an earlier version of its view.
     pub fn estimate_delta_size(&self, base: &Self) -> usize {
         let changed_byte_count = self.changed_byte_count.abs_diff(base.changed_byte_count);
@@ -203,26 +152,33 @@ fn copy_rows<'a>(rows: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Bytes> {
     .collect()
 }
 
-/// The encoded entries that are only in `old`, and those that are only in `new`.
-fn compare_entries<'a>(
-    mut old: &'a [KeyedRow],
-    mut new: &'a [KeyedRow],
-) -> (Vec<&'a [u8]>, Vec<&'a [u8]>) {
-    let (mut removed, mut added) = (Vec::new(), Vec::new());
+#[derive(Default)]
+struct Difference<'a> {
+    removed: Vec<&'a KeyedRow>,
+    added: Vec<&'a KeyedRow>,
+    /// The memory of the entries that both lists have, in different allocations.
+    copied_bytes: usize,
+}
+
+fn compare_entries<'a>(mut old: &'a [KeyedRow], mut new: &'a [KeyedRow]) -> Difference<'a> {
+    let mut difference = Difference::default();
     while let ([left, old_rest @ ..], [right, new_rest @ ..]) = (old, new) {
-        if left.is_same(right) {
+        if left.has_same_allocation(right) {
+            (old, new) = (old_rest, new_rest);
+        } else if left.is_same(right) {
+            difference.copied_bytes += left.get_memory_bytes();
             (old, new) = (old_rest, new_rest);
         } else if left.get_key().cmp(right.get_key()) == Ordering::Greater {
-            added.push(right.get_row());
+            difference.added.push(right);
             new = new_rest;
         } else {
-            removed.push(left.get_row());
+            difference.removed.push(left);
             old = old_rest;
         }
     }
-    removed.extend(old.iter().map(KeyedRow::get_row));
-    added.extend(new.iter().map(KeyedRow::get_row));
-    (removed, added)
+    difference.removed.extend(old);
+    difference.added.extend(new);
+    difference
 }
 
 fn create_changes(
@@ -230,13 +186,13 @@ fn create_changes(
     base: &Version,
     target: &Version,
 ) -> Result<Vec<EntryChange>, DecodeError> {
-    let (removed, added) = compare_entries(&base.entries, &target.entries);
+    let Difference { removed, added, .. } = compare_entries(&base.entries, &target.entries);
     let mut removed_by_key = std::collections::BTreeMap::new();
-    for entry in removed {
+    for entry in removed.into_iter().map(KeyedRow::get_row) {
         removed_by_key.insert(plan.get_entry_key(entry)?, entry);
     }
     let mut changes = Vec::with_capacity(added.len() + removed_by_key.len());
-    for entry in added {
+    for entry in added.into_iter().map(KeyedRow::get_row) {
         let key = plan.get_entry_key(entry)?;
         changes.push(match removed_by_key.remove(&key) {
             Some(old) => EntryChange::create_update(key, old, entry)?,

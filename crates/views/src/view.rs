@@ -18,7 +18,8 @@ use crate::program::Program;
 use crate::row::{Key, SortedRows};
 use crate::set_state::SetState;
 use crate::slice::{Delivery, SliceEvent, SliceState};
-use crate::version::{Version, VersionStore};
+use crate::version::Version;
+use crate::version_store::VersionStore;
 
 /// Rows fetched beyond the window, so that a few removals need no fetch.
 const RESERVE_ROW_COUNT: usize = 10;
@@ -156,7 +157,7 @@ impl View {
             join.clear(&self.program, events);
         }
         self.set.iter_mut().for_each(|set| set.clear());
-        self.entries = SortedRows::default();
+        self.versions.record_removal(std::mem::take(&mut self.entries).get_memory_bytes());
         self.boundary = None;
         self.has_changes = true;
     }
@@ -219,6 +220,7 @@ impl View {
     /// Gives a re-executed view its next result.
     pub fn replace_entries(&mut self, entries: SortedRows) {
         (self.anchor, self.unready_slice_count) = (Some(SliceState::Ready), 0);
+        self.versions.record_removal(self.entries.get_memory_bytes());
         (self.entries, self.has_changes) = (entries, true);
     }
 
@@ -271,7 +273,10 @@ impl View {
             self.has_changes = true;
         } else {
             let sort_key = program.create_root_sort_key(row, parameters)?;
-            self.has_changes |= self.entries.remove(&sort_key).is_some();
+            if let Some(entry) = self.entries.remove(&sort_key) {
+                self.versions.record_removal(entry.get_memory_bytes());
+                self.has_changes = true;
+            }
         }
         Ok(true)
     }
@@ -286,8 +291,12 @@ impl View {
             && let Content::Join(join) = &mut self.content
         {
             let (window, set) = ((&mut self.entries, &mut self.boundary), self.set.as_deref_mut());
-            self.has_changes |=
-                join.update_entries(&self.program, &self.parameters, window, set)?;
+            if let Some(removed_bytes) =
+                join.update_entries(&self.program, &self.parameters, window, set)?
+            {
+                self.versions.record_removal(removed_bytes);
+                self.has_changes = true;
+            }
         }
         events.extend(
             self.get_delegation().and_then(Delegation::poll_question).map(SliceEvent::Asked),

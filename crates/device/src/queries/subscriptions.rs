@@ -7,7 +7,7 @@ use muster_protocol::{ClientMessage, ErrorCode, SubscriptionId, WireError};
 
 use super::{Effect, Queries};
 use crate::binding::Binding;
-use crate::query::{Query, Subscription, create_query_key};
+use crate::query::{Query, SUMMARY_ENTRY_COUNT_MAX, Subscription, create_query_key};
 use crate::write_log::WriteLog;
 use crate::{Error, JsonObject, QUERY_COUNT_MAX, QueryId, Response};
 
@@ -366,11 +366,12 @@ impl Queries {
                 self.restart_subscription(query_id);
                 continue;
             };
-            let (keys, short_hashes) = self
+            let (keys, mut short_hashes) = self
                 .store
                 .load_summary(record_id)
                 .map_err(|error| self.classify_read_failure(error))
                 .inspect_err(|error| self.recover_confirmed_store(error))?;
+            short_hashes.truncate(SUMMARY_ENTRY_COUNT_MAX);
             if let Some(subscription) = &mut self.get_query(query_id).subscription {
                 subscription.summary_keys = Some(keys);
             }

@@ -13,15 +13,15 @@ use crate::row::{Key, KeyedRow, SortedRows};
 use crate::set_state::SetState;
 
 impl JoinState {
-    /// Evaluates the outdated entries again, apart from those that must wait for PostgreSQL. Returns
-    /// whether one of them changed, and tells `set`.
+    /// Evaluates the outdated entries again, apart from those that must wait for PostgreSQL. If one of
+    /// them changed, tells `set`, and returns the memory of the removed ones.
     pub fn update_entries(
         &mut self,
         program: &Program,
         parameters: &[Value],
         (entries, boundary): (&mut SortedRows, &mut Option<Box<[u8]>>),
         mut set: Option<&mut SetState>,
-    ) -> Result<bool, ViewError> {
+    ) -> Result<Option<usize>, ViewError> {
         if let Some(delegation) = &mut self.delegation {
             *boundary = delegation.take_boundary(&program.plan, parameters)?.or(boundary.take());
         }
@@ -64,8 +64,9 @@ impl JoinState {
             }
         }
         let has_changes = !removed.is_empty() || !added.is_empty();
+        let removed_bytes = removed.iter().map(KeyedRow::get_memory_bytes).sum();
         entries.replace_many(removed, added);
-        Ok(has_changes)
+        Ok(has_changes.then_some(removed_bytes))
     }
 
     /// The entry of `root`, if it is a member inside `boundary`. `values` is its last evaluation, if

@@ -81,7 +81,7 @@ impl EngineSession {
         if registry.get_view(view).is_some_and(|view| view.is_set()) {
             return self.sets.push(SetSubscription::new(id, view, digest));
         }
-        let version = digest.and_then(|digest| registry.get_view(view)?.versions.resume(digest));
+        let version = digest.and_then(|digest| registry.resume_version(view, digest));
         let base = version.map(Base::Version).or(digest.map(Base::Digest)).unwrap_or(Base::Absent);
         self.subscriptions.push(Subscription {
             id,
@@ -116,6 +116,7 @@ impl EngineSession {
 
     /// Removes the subscriptions to a view that no longer exists, and returns their ids.
     pub fn remove_view(&mut self, view: ViewId) -> Vec<SubscriptionId> {
+        self.unacknowledged.iter_mut().for_each(|bases| bases.retain(|(other, _)| *other != view));
         let removed = self.subscriptions.extract_if(.., |subscription| subscription.view == view);
         let removed_sets = self.sets.extract_if(.., |set| set.view == view);
         removed.map(|subscription| subscription.id).chain(removed_sets.map(|set| set.id)).collect()
@@ -181,14 +182,15 @@ impl EngineSession {
             if let Base::Digest(digest) = subscription.base
                 && let Some(version) = registry.publish(subscription.view)
             {
-                subscription.base = if version.digest == digest {
-                    Base::Version(version)
-                } else if version.is_small() {
-                    Base::Absent
-                } else {
-                    ids.push(subscription.id);
-                    Base::SummaryRequested
-                };
+                subscription.base =
+                    if let Some(base) = registry.resume_version(subscription.view, digest) {
+                        Base::Version(base)
+                    } else if version.is_small() {
+                        Base::Absent
+                    } else {
+                        ids.push(subscription.id);
+                        Base::SummaryRequested
+                    };
             }
         }
         (!ids.is_empty()).then_some(ServerMessage::RequestSummary(ids))
@@ -401,7 +403,7 @@ impl EngineSession {
         rejection_version: &Version,
         registry: &mut Registry,
     ) -> Option<PendingMessage> {
-        let empty = crate::version::VersionStore::default().update(&[], true);
+        let empty = Arc::new(Version::create_empty(true));
         let mut updates = Vec::new();
         for subscription in &mut self.subscriptions {
             if !subscription.is_ready(registry) && !subscription.has_version(&empty) {

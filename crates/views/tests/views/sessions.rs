@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use muster_plan::Value;
-use muster_protocol::{ErrorCode, MembershipChange, ServerMessage};
+use muster_protocol::{Digest, ErrorCode, MembershipChange, ServerMessage};
 use muster_stream::StreamEvent;
 use muster_views::EngineOptions;
 
@@ -127,6 +127,56 @@ fn every_subscriber_of_a_large_list_resumes_with_a_delta() {
         assert!(matches!(change, MembershipChange::Delta { .. }));
         script.engine.handle_acknowledgement(session);
     }
+}
+
+/// Returns whether the node sends `session` a delta from `digest`, instead of asking for a summary.
+fn resume_list(script: &mut Script, session: u64, digest: Digest) -> bool {
+    script.connect(session, 1);
+    script.engine.subscribe(session, 0, script.plan.clone(), vec![Value::Int(1)], Some(digest));
+    script.run_for(SECOND / 10);
+    script.engine.handle_acknowledgement(session);
+    let mut messages = script.messages.drain(..);
+    !messages.any(|(_, message)| matches!(message, ServerMessage::RequestSummary(_)))
+}
+
+#[test]
+fn devices_of_other_nodes_resume_from_a_version_until_it_expires() {
+    let mut script = Script::new(EngineOptions::default());
+    script.sites = (0..1000).map(|id| (id, 1)).collect();
+    script.connect(0, 1);
+    script.run_for(SECOND);
+    let digest = script.take_checkpoints()[0].1.updates[0].digest;
+    script.engine.close_session(0);
+    for session in 1..10 {
+        script.move_site(session as i64, 2);
+        assert!(resume_list(&mut script, session, digest), "session {session}");
+        script.skip_time(60 * SECOND);
+    }
+    script.skip_time(300 * SECOND);
+    script.move_site(10, 2);
+    script.run_for(SECOND);
+    assert!(!resume_list(&mut script, 10, digest));
+}
+
+#[test]
+fn rows_that_only_earlier_versions_have_count_as_memory() {
+    let mut script = Script::new(EngineOptions::default());
+    script.sites = (0..1000).map(|id| (id, 1)).collect();
+    let mut sizes = Vec::new();
+    for session in 0..3 {
+        script.connect(session, 1);
+        script.run_for(SECOND);
+        script.engine.handle_acknowledgement(session);
+        script.engine.close_session(session);
+        sizes.push(script.engine.get_statistics().memory_bytes);
+        let first_id = session as i64 * 1000;
+        script.move_sites(first_id..first_id + 1000, 2);
+        script.move_sites(first_id + 1000..first_id + 2000, 1);
+        script.run_for(SECOND);
+    }
+    sizes.push(script.engine.get_statistics().memory_bytes);
+    let is_counted = |(index, size): (usize, &usize)| *size >= (index + 1) * sizes[0] * 9 / 10;
+    assert!(sizes.iter().enumerate().all(is_counted), "{sizes:?}");
 }
 
 #[test]
