@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use muster_plan::quote_literal;
 use muster_protocol::DatabaseId;
 use tokio_postgres::{Client, Statement};
 
@@ -40,6 +39,18 @@ pub(crate) const APPLICATION_PATH_SQL: &str = "
         FROM (SELECT DISTINCT ON (name) name, deployment, number
               FROM muster.catalogs, pg_catalog.unnest(search_path) WITH ORDINALITY AS path (name, number)
               ORDER BY name, deployment DESC) AS schemas), 'pg_temp'), false)";
+/// The settings that a session for writes must get back after each reset, and the database's default isolation level.
+/// Only the first reset sets `muster.column_version`: no function of the application has run before,
+/// so each new session can apply one write.
+const WRITE_SETTINGS_SQL: &str = "
+    SELECT set_config('muster.session_settings', (settings || jsonb_build_object(
+               'muster.epochs_id', coalesce(current_setting('muster.epochs_id', true), ''),
+               'muster.column_version', muster.read_column_version(), 'muster.write_isolation', isolation))::text, false),
+           set_config('muster.write_isolation', isolation, false)
+    FROM (SELECT jsonb_object_agg(name, setting) FILTER (WHERE source = 'session'),
+                 min(replace(reset_val, 'read uncommitted', 'read committed')) FILTER (WHERE name = 'default_transaction_isolation')
+          FROM pg_settings) AS own (settings, isolation)";
+const RESET_SQL: &str = "SELECT muster.reset_session($1)";
 /// For statements whose futures may be dropped. The server ends them when their connection closes.
 pub(crate) const CONNECTION_CHECK_SQL: &str = "SET client_connection_check_interval = '1s'";
 /// The setting exists from PostgreSQL 17 on. It also ends a walsender in a long transaction.
@@ -69,11 +80,10 @@ pub(crate) struct DatabaseSession {
     pub is_reusable: bool,
     statements: HashMap<String, Statement>,
     has_application_path: bool,
-    has_column_version: bool,
     /// A write on this session can fail to serialize.
     pub has_snapshot_isolation: bool,
-    /// Restores the role and the settings with which the session began.
-    reset_sql: String,
+    /// The argument of `muster.reset_session`, from [`Self::prepare_for_writes`] on.
+    write_settings: Option<String>,
 }
 
 impl DatabaseSession {
@@ -84,26 +94,21 @@ impl DatabaseSession {
                 biased;
                 client.batch_execute(DISABLE_TRANSACTION_TIMEOUT_SQL),
                 client.batch_execute(SESSION_SETTINGS),
-                client.query_typed_one("SELECT muster.get_epoch(), pg_backend_pid(), current_setting('muster.epochs_id', true)", &[]),
+                client.query_typed_one("SELECT muster.get_epoch(), pg_backend_pid()", &[]),
                 client.batch_execute(settings),
             )?;
             Ok::<_, Error>(row)
         });
         let row = row.await?;
         let (epoch, process_id) = (row.get::<_, i64>(0).cast_unsigned(), row.get(1));
-        let epochs_id = quote_literal(row.get::<_, Option<&str>>(2).unwrap_or_default());
         Ok(Self {
-            reset_sql: format!(
-                "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE; RESET ALL; {SESSION_SETTINGS}
-                 {DISABLE_TRANSACTION_TIMEOUT_SQL}; SET muster.epochs_id = {epochs_id}; {settings}"
-            ),
+            write_settings: None,
             connection: connection.into(),
             epoch,
             process_id,
             is_reusable: true,
             statements: HashMap::default(),
             has_application_path: false,
-            has_column_version: false,
             has_snapshot_isolation: false,
         })
     }
@@ -136,7 +141,7 @@ impl DatabaseSession {
         Self {
             connection: self.connection.clone(),
             statements: HashMap::default(),
-            reset_sql: self.reset_sql.clone(),
+            write_settings: None,
             ..*self
         }
     }
@@ -151,28 +156,19 @@ impl DatabaseSession {
         Ok(self.get_client().batch_execute(&sql).await?)
     }
 
-    /// Undoes whatever the application's SQL has done to the session.
+    /// Undoes whatever the application's SQL has done to the session since [`Self::prepare_for_writes`].
     pub async fn reset_state(&self) -> Result<(), Error> {
-        let sql = format!("{}; CLOSE ALL; SELECT muster.release_session_state()", self.reset_sql);
-        Ok(self.get_client().batch_execute(&sql).await?)
+        self.get_client().execute(&self.statements[RESET_SQL], &[&self.write_settings]).await?;
+        Ok(())
     }
 
-    /// Reads `muster.column_version` once, for `muster.check_column_version`. Only the first reset sets it:
-    /// no function of the application has run before, so each new session can apply one write.
-    /// It also sets `muster.write_isolation` to the database's default level.
     pub async fn prepare_for_writes(&mut self) -> Result<(), Error> {
-        if !self.has_column_version {
-            let sql = "SELECT muster.read_column_version(), set_config('muster.write_isolation', (
-                SELECT replace(reset_val, 'read uncommitted', 'read committed') FROM pg_settings
-                WHERE name = 'default_transaction_isolation'), false)";
-            let row = self.get_client().query_typed_one(sql, &[]).await?;
-            let [version, isolation] = [0, 1].map(|column| quote_literal(row.get(column)));
-            self.reset_sql += &format!(
-                "; SET muster.column_version = {version}; SET muster.write_isolation = {isolation}"
-            );
+        if self.write_settings.is_none() {
+            let row = self.get_client().query_typed_one(WRITE_SETTINGS_SQL, &[]).await?;
             self.has_snapshot_isolation = row.get::<_, &str>(1) != "read committed";
-            self.has_column_version = true;
+            self.write_settings = Some(row.get(0));
         }
+        self.prepare(RESET_SQL).await?;
         Ok(())
     }
 

@@ -49,6 +49,8 @@ pub(crate) struct Backlog<T> {
     next_length_max: usize,
     /// The next write runs alone, after a trace in a serializable transaction.
     needs_serializable: bool,
+    /// `range` begins with a write that commits alone, and only the database knows which writes may follow that.
+    has_solitary_write: bool,
     /// `Isolated` or `Slow` if the last transaction failed.
     pub retry_class: Option<Class>,
 }
@@ -61,6 +63,7 @@ impl<T> Backlog<T> {
             length_max: if push.is_isolated { 1 } else { usize::MAX },
             next_length_max: usize::MAX,
             needs_serializable: false,
+            has_solitary_write: false,
             retry_class: push.is_isolated.then_some(Class::Isolated),
             push,
         }
@@ -75,7 +78,7 @@ impl<T> Backlog<T> {
         self.needs_serializable && self.push.mutation_ids[self.range.start].is_some()
     }
 
-    /// Sets `range` and `lock_keys` for the next transaction. The writes of `solitary_ids` commit alone.
+    /// Sets `range` and `lock_keys` for the next transaction. Each write of `solitary_ids` begins one.
     pub fn select_writes(&mut self, solitary_ids: &HashSet<DefinitionId>, limits: Limits) {
         if !self.lock_keys.is_empty() {
             return;
@@ -86,8 +89,13 @@ impl<T> Backlog<T> {
         let commits_alone = |id: &Option<DefinitionId>| {
             id.is_some_and(|id| self.needs_serializable || solitary_ids.contains(&id))
         };
-        let boundary = mutation_ids[..length].iter().position(commits_alone);
-        let length = boundary.map_or(length, |index| index.max(1));
+        self.has_solitary_write = mutation_ids.first().is_some_and(commits_alone);
+        // Nothing follows a traced write, or an application's transaction, which has the default id.
+        let ends_transaction = self.has_solitary_write
+            && (self.needs_serializable || mutation_ids[0] == Some(DefinitionId::default()));
+        let boundary =
+            (1..length).find(|&index| ends_transaction || commits_alone(&mutation_ids[index]));
+        let length = boundary.unwrap_or(length);
         (self.range, self.lock_keys) =
             self.push.locks.select_keys(start..start + length, limits.key_count_max);
     }
@@ -122,7 +130,7 @@ impl<T> Backlog<T> {
             Some(StopReason::NeedsSerializable) => self.needs_serializable = true,
             None => {
                 // The database has ended the transaction at a boundary that the node did not know.
-                if start < self.range.end {
+                if start < self.range.end && !self.has_solitary_write {
                     self.next_length_max = LENGTH_FACTOR * (start - self.range.start).max(1);
                 }
                 self.length_max = self.next_length_max;

@@ -79,8 +79,8 @@ impl TcpProxy {
         self.state.is_holding.send_replace(is_holding);
     }
 
-    /// The next request that contains `marker` reaches the target up to its last `suffix`, and its
-    /// connection drops all later requests.
+    /// The next request that contains `marker` reaches the target up to the first `suffix` after that,
+    /// and its connection drops all later requests.
     pub fn truncate_next_request(&self, marker: &'static [u8], suffix: &'static [u8]) {
         *self.state.truncation.lock().unwrap() = Some([marker, suffix]);
     }
@@ -175,13 +175,19 @@ impl Connection {
 
     /// Returns the part of `request` to forward if it is truncated.
     fn inspect_request<'a>(&self, request: &'a [u8]) -> Option<&'a [u8]> {
-        let contains = |marker: &[u8]| request.windows(marker.len()).any(|bytes| bytes == marker);
+        let find = |pattern: &[u8], start: usize| {
+            Some(
+                start
+                    + request[start..].windows(pattern.len()).position(|bytes| bytes == pattern)?,
+            )
+        };
+        let contains = |marker: &[u8]| find(marker, 0).is_some();
         if !self.has_hold_marker.load(SeqCst) && contains(self.state.hold_marker) {
             self.has_hold_marker.store(true, SeqCst);
         }
-        let [_, suffix] =
+        let [marker, suffix] =
             self.state.truncation.lock().unwrap().take_if(|truncation| contains(truncation[0]))?;
-        let length = request.windows(suffix.len()).rposition(|bytes| bytes == suffix);
+        let length = find(suffix, find(marker, 0)?);
         Some(&request[..length.expect("the marked request contains the suffix")])
     }
 }

@@ -1,5 +1,6 @@
 -- Decides consecutive writes of one device in one transaction, with a savepoint each. It stops before a write that must not
--- share the transaction, so the node repeats the call with the rest.
+-- share the transaction, so the node repeats the call with the rest. A write that commits alone is the first, and only writes
+-- that call no function which could observe it may follow, after a reset of the session.
 --
 -- `mutation_ids`, `argument_offsets` and `checks` have an element per write, and `checks` may end early. `arguments` has each write's
 -- values after its offset. A write without an id is a tombstone, unless its checks have a `rejection` with a `code` and a `reason`.
@@ -37,9 +38,15 @@ DECLARE
     lock_timeout interval := nullif(current_setting('lock_timeout'), '0');
     -- Per element of `examined_ids`.
     states jsonb[];
+    table_versions text[];
     code_version text;
     -- Only the application's functions keep the types of columns.
     column_version text;
+    -- These are read before the application's code can change them. A node of 0.4.0 has no `session_settings`.
+    session_settings text := current_setting('muster.session_settings', true);
+    search_path text := current_setting('search_path');
+    follows_solitary_write boolean := false;
+    unused text;
     has_claims boolean := false;
     row_security text;
     -- Of the present write.
@@ -123,10 +130,12 @@ BEGIN
                     PERFORM set_config('muster.call_ids', write_checks ->> 'call_ids', true);
                 END IF;
                 state := muster.get_state(mutation_id);
-                IF state ? 'code_version' AND (write_count > 1 OR (basis -> 'first_sequence')::bigint < first_sequence) THEN
-                    code_version := coalesce(code_version, muster.get_code_version());
-                    IF column_version IS NULL AND state ? 'has_code' THEN
-                        column_version := (muster.get_table_versions())[1];
+                -- A write that commits alone needs its declarations only for the versions that it may compare.
+                IF state ? 'code_version' AND (write_count > 1 AND NOT state ? 'commits_alone' OR (basis -> 'first_sequence')::bigint < first_sequence) THEN
+                    table_versions := coalesce(table_versions, muster.get_table_versions());
+                    code_version := coalesce(code_version, muster.read_code_version(table_versions));
+                    IF state ? 'has_code' THEN
+                        column_version := table_versions[1];
                     END IF;
                     IF state ->> 'code_version' <> code_version THEN
                         DISCARD PLANS;
@@ -151,9 +160,9 @@ BEGIN
             state := states[state_number];
             is_exclusive := state -> 'is_exclusive';
             -- The trials of changed claims replace the transaction's, and find the rows that it has written.
-            is_alone := is_traced OR commits_alone[state_number]
+            is_alone := is_traced OR mutation_id = 0
                 OR is_exclusive AND (write_checks ?| '{recorded_claims,recorded_arguments,first_claims}') IS TRUE;
-            EXIT WHEN is_alone AND index > 1;
+            EXIT WHEN index > 1 AND (is_alone OR commits_alone[state_number] OR follows_solitary_write AND state ? 'has_observing_function');
             -- A transaction that waits for the earlier writes' locks looks for a deadlock after twice the lock timeout, and must find none.
             wait_deadline := coalesce(wait_deadline, clock_timestamp() + 0.8 * lock_timeout);
             IF index > 1 AND clock_timestamp() > wait_deadline THEN
@@ -167,11 +176,17 @@ BEGIN
                 IF NOT has_claims THEN
                     has_claims := true;
                     row_security := muster.choose_row_security();
-                    PERFORM muster.check_column_version(), set_config('search_path', state ->> 'search_path', true),
-                            muster.set_claims(coalesce(write_checks ->> 'first_claims', claims), false);
+                    IF NOT follows_solitary_write THEN
+                        table_versions := coalesce(table_versions, muster.get_table_versions());
+                        IF table_versions[1] <> current_setting('muster.column_version', true) THEN
+                            PERFORM muster.check_column_version();
+                        END IF;
+                    END IF;
+                    unused := concat(set_config('search_path', state ->> 'search_path', true),
+                                     muster.set_claims(coalesce(write_checks ->> 'first_claims', claims), false));
                 END IF;
                 IF current_setting('row_security') <> row_security THEN
-                    PERFORM set_config('row_security', row_security, true);
+                    unused := set_config('row_security', row_security, true);
                 END IF;
                 lock_deadline := clock_timestamp() + lock_timeout;
             END IF;
@@ -325,6 +340,16 @@ BEGIN
         END IF;
         decided_count := index;
         EXIT WHEN is_alone;
+        IF index = 1 AND write_count > 1 AND commits_alone[1] THEN
+            -- A deferred trigger that defers others would fire after the later writes.
+            EXIT WHEN session_settings IS NULL OR table_versions[3]::boolean;
+            unused := concat(muster.reset_session(session_settings), set_config('search_path', search_path, true), set_config('row_security', 'off', true));
+            follows_solitary_write := true;
+            has_claims := false;
+            table_versions := NULL;
+            code_version := NULL;
+            column_version := NULL;
+        END IF;
     END LOOP;
     IF decided_count = 0 THEN
         RETURN;
@@ -334,20 +359,27 @@ BEGIN
         PERFORM set_config('lock_timeout', (1000 * date_part('epoch', lock_timeout))::text, true);
     END IF;
     decided_sequence := first_sequence + decided_count - 1;
-    PERFORM muster.advance_stream(push_subject, push_device_id, push_stream_id, first_sequence, decided_sequence);
+    -- PERFORM would start an executor for each call.
+    unused := muster.advance_stream(push_subject, push_device_id, push_stream_id, first_sequence, decided_sequence);
     IF NOT is_traced OR NOT is_lost THEN
-        PERFORM muster.mark_push();
+        unused := muster.mark_push();
         IF records_commit THEN
-            PERFORM muster.record_device_commit(push_device_id, own_changes, basis);
+            unused := muster.record_device_commit(push_device_id, own_changes, basis);
         END IF;
     END IF;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
-    IF decided_count > 1 AND (code_version <> muster.get_code_version() OR column_version IS NOT NULL AND column_version <> (muster.get_table_versions())[1])
-        OR muster.has_changed_state(examined_ids, states, decided_count > 1)
+    IF decided_count > 1 AND muster.has_changed_code(code_version, column_version) OR muster.has_changed_state(examined_ids, states, decided_count > 1)
     THEN
         RAISE serialization_failure USING MESSAGE = 'the schema changed during the push', CONSTRAINT = 'muster_wait';
     END IF;
     execution_time_s := date_part('epoch', clock_timestamp() - start_time);
+    IF follows_solitary_write THEN
+        IF NOT has_claims THEN
+            SET muster.is_reset = on;
+        END IF;
+        -- After the reset, the function's own search_path would outlast it, and discard the caller's plans.
+        SET LOCAL search_path = pg_catalog, pg_temp;
+    END IF;
 END $$;
 
 -- Has the parameters of muster.apply_push, and then whether its only write needs a trace. It commits by

@@ -40,6 +40,12 @@ BEGIN
         INSERT INTO muster.schema_records VALUES (sha256(convert_to(content::text, 'UTF8')), content) ON CONFLICT DO NOTHING;
     END IF;
     UPDATE muster.mutations SET code_hash = sha256(convert_to(content::text, 'UTF8')) WHERE id = ANY (mutation_ids);
+    -- The names of the application's functions, and of those to which an earlier declaration is bound.
+    EXECUTE format('CREATE OR REPLACE FUNCTION muster.list_function_names() RETURNS name[] LANGUAGE sql STABLE RETURN %L::name[]', ARRAY(
+        SELECT proname FROM pg_proc AS p JOIN pg_namespace AS n ON n.oid = pronamespace
+        WHERE p.oid >= 16384 AND nspname <> 'muster' AND NOT starts_with(nspname, 'pg_temp_')
+        UNION SELECT left(key, -2)::name FROM muster.schema_records AS records, jsonb_object_keys(records.content) AS key
+        WHERE hash IN (SELECT code_hash FROM muster.mutations) AND right(key, 2) = '()' ORDER BY 1));
 END $$;
 
 -- Whether the declarations of the mutation, which has `observers`, still describe their code.

@@ -23,7 +23,8 @@ RETURN (SELECT sum(hashtext(concat_ws(' ', attrelid, attnum, atttypid, atttypmod
         FROM pg_attribute JOIN pg_class AS c ON c.oid = attrelid
         WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't');
 
--- The result of muster.read_column_version, and a text that changes with the code that any table adds to a statement.
+-- The result of muster.read_column_version, a text that changes with the code that any table adds to a statement, and
+-- whether the application has a deferrable trigger.
 CREATE OR REPLACE FUNCTION muster.read_table_versions() RETURNS text[] LANGUAGE plpgsql VOLATILE AS $$
 BEGIN
     RETURN ARRAY[muster.read_column_version(), (
@@ -35,7 +36,8 @@ BEGIN
             UNION ALL SELECT ev_class, xmin FROM pg_rewrite
             UNION ALL SELECT polrelid, xmin FROM pg_policy
             UNION ALL SELECT inhrelid, xmin FROM pg_inherits) AS objects (table_id, xmin)
-        JOIN pg_class AS c ON c.oid = table_id WHERE table_id >= 16384 AND relpersistence <> 't')];
+        JOIN pg_class AS c ON c.oid = table_id WHERE table_id >= 16384 AND relpersistence <> 't'),
+        EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal)::text];
 END $$;
 
 -- IMMUTABLE makes the planner evaluate a call once. DDL on a table that the call names as a regclass constant, or on anything
@@ -82,13 +84,32 @@ EXCEPTION WHEN invalid_sql_statement_name THEN
     RETURN versions;
 END $$;
 
--- Changes with every function, trigger, default, constraint, rule and policy of the application.
+-- Changes with every trigger, default, constraint, rule and policy of the application, and with every function that has a name of
+-- muster.list_function_names. One with another name can only become an observer by a change of those, or of muster.read_name_version.
 CREATE OR REPLACE FUNCTION muster.get_code_version() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN concat((muster.get_table_versions())[2], ' ', (
-        SELECT concat(count(*), ' ', sum(hash)) FROM (
-            SELECT hashtext(xmin::text) FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'muster'::regnamespace
-            UNION ALL SELECT hashtext(xmin::text) FROM pg_constraint WHERE contypid >= 16384) AS objects (hash)));
+    RETURN muster.read_code_version(muster.get_table_versions());
+END $$;
+
+-- The same, for a caller that has the result of muster.get_table_versions.
+CREATE OR REPLACE FUNCTION muster.read_code_version(table_versions text[]) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN concat(table_versions[2], ' ', (
+        SELECT concat(count(*), ' ', sum(hashtext(row_xid::text))) FROM (
+            SELECT xmin FROM pg_proc WHERE proname = ANY (muster.list_function_names()) AND pronamespace <> 'muster'::regnamespace
+            UNION ALL SELECT xmin FROM pg_constraint WHERE contypid >= 16384) AS objects (row_xid)));
+END $$;
+
+-- Whether the results of muster.get_code_version and muster.read_column_version differ from these, of which a NULL does not count.
+CREATE OR REPLACE FUNCTION muster.has_changed_code(code_version text, column_version text) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    table_versions text[];
+BEGIN
+    IF code_version IS NULL THEN
+        RETURN false;
+    END IF;
+    table_versions := muster.get_table_versions();
+    RETURN (column_version <> table_versions[1]) IS TRUE OR code_version <> muster.read_code_version(table_versions);
 END $$;
 
 -- PL/pgSQL keeps the types of `NEW.x` and `%TYPE` for as long as its session lasts, and then fails

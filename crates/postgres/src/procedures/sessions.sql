@@ -2,8 +2,9 @@
 
 -- Lets the application's SQL read the claims, in both forms that PostgREST has had, or clears them.
 CREATE OR REPLACE FUNCTION muster.set_claims(claims text, is_cleared boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    unused text := set_config('request.jwt.claims', claims, true);
 BEGIN
-    PERFORM set_config('request.jwt.claims', claims, true);
     -- PostgreSQL cannot convert this escape to text. The names of settings ignore letter case.
     IF claims LIKE '{%' AND strpos(claims, '\u0000') = 0 THEN
         PERFORM set_config('request.jwt.claim.' || key, CASE WHEN is_cleared THEN '' ELSE value END, true)
@@ -17,14 +18,34 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.release_session_state() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     statement_name text;
+    unused text;
 BEGIN
-    PERFORM pg_advisory_unlock_all();
+    unused := pg_advisory_unlock_all();
     UNLISTEN *;
     DISCARD TEMP;
     DISCARD SEQUENCES;
     FOR statement_name IN SELECT name FROM pg_prepared_statements WHERE from_sql AND NOT starts_with(name, 'muster_columns_') LOOP
         EXECUTE format('DEALLOCATE %I', statement_name);
     END LOOP;
+END $$;
+
+-- Undoes whatever the application's code has done to the session. `settings` is a JSON object with those of the node, which
+-- the setting muster.session_settings also gets. A committed transaction that has run no code since its own reset sets muster.is_reset.
+CREATE OR REPLACE FUNCTION muster.reset_session(settings text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    unused pg_catalog.text;
+BEGIN
+    IF pg_catalog.current_setting('muster.is_reset', true) OPERATOR(pg_catalog.=) 'on' THEN
+        RESET muster.is_reset;
+        RETURN;
+    END IF;
+    SET SESSION AUTHORIZATION DEFAULT;
+    RESET ROLE;
+    RESET ALL;
+    SET search_path = pg_catalog, pg_temp;
+    PERFORM set_config(key, value, false) FROM json_each_text(settings::json);
+    EXECUTE 'CLOSE ALL';
+    unused := concat(set_config('muster.session_settings', settings, false), muster.release_session_state());
 END $$;
 
 -- The value of row_security for a write that runs the application's code. With `off`, a policy on this role is an error and never

@@ -2,7 +2,8 @@
 --   search_path           that of its deployment
 --   change                the `code`, the `message` and possibly the `detail` with which it waits
 --   is_exclusive          it has an observer (sharing.sql), whether declared or not
---   commits_alone         present if each of its writes needs a transaction of its own
+--   has_observing_function    present if one of its observers is a function or an obstacle
+--   commits_alone         present if each of its writes begins a transaction, and no write with `has_observing_function` may follow
 --   code_version          if it rests on a declaration, the result of muster.get_code_version for which that holds
 --   constraint_modes_sql  the result of muster.format_constraint_modes
 --   is_outdated           it must run dynamically
@@ -124,6 +125,7 @@ BEGIN
     RETURN jsonb_strip_nulls(dependency_state || jsonb_build_object(
         'effect_scope', effect_scope - 'names', 'has_role', nullif(mutation.statements #> '{0,role}' <> 'null', false),
         'search_path', mutation.search_path, 'change', change, 'is_exclusive', is_exclusive, 'is_outdated', is_outdated,
+        'has_observing_function', nullif('{}' <> ANY (observers), false),
         'commits_alone', nullif(commits_alone, false), 'code_version', CASE WHEN has_declared_code THEN code_version END,
         'constraint_modes_sql', CASE WHEN NOT commits_alone THEN muster.format_constraint_modes(mutation.statements, is_exclusive) END,
         'words', words::text, 'has_application_calls', has_application_calls,

@@ -92,6 +92,7 @@ async fn change_of_what_a_declared_function_can_reach_ends_the_sharing_until_the
         "CREATE OR REPLACE FUNCTION format_note() RETURNS text LANGUAGE sql RETURN now()::text",
         "CREATE TRIGGER set_time BEFORE INSERT ON history FOR EACH ROW EXECUTE FUNCTION set_time()",
         "ALTER TABLE history ALTER note SET DEFAULT now()",
+        "CREATE FUNCTION format_note(integer) RETURNS text LANGUAGE sql RETURN now()::text",
     ] {
         assert!(backlogs.push_round().await > 1, "before {sql}");
         backlogs.fixture.run_sql(sql);
@@ -202,4 +203,81 @@ async fn catalogs_show_each_way_in_which_a_statement_can_observe_its_transaction
         );
         assert_eq!(fixture.run_sql(&state_sql) == "f", expected.is_empty(), "{sql}");
     }
+}
+
+/// The trigger of `cards` leaves a time zone, and a temporary table that hides `stamps`.
+const LEAKING_TRIGGER_SQL: &str = "
+    CREATE TABLE stamps (id integer PRIMARY KEY, local_time text);
+    CREATE TABLE tickets (id integer PRIMARY KEY, number serial, subject text DEFAULT current_setting('request.jwt.claim.sub'));
+    CREATE TABLE dated (id integer PRIMARY KEY, created_at timestamptz DEFAULT now());
+    CREATE FUNCTION leak_state() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        SET LOCAL timezone = 'Asia/Tokyo';
+        SET request.jwt.claim.sub = 'other';
+        CREATE TEMPORARY TABLE stamps (id integer, local_time text);
+        RETURN NULL;
+    END $$;
+    CREATE TRIGGER z_leak_state AFTER UPDATE ON cards FOR EACH ROW EXECUTE FUNCTION leak_state();";
+
+const FOLLOWING_MUTATIONS: &str = "
+-- name: add_stamp
+-- access: public
+INSERT INTO stamps VALUES (:id, to_char(to_timestamp(0), 'HH24'));
+-- name: add_ticket
+-- access: public
+INSERT INTO tickets (id) VALUES (:id);
+-- name: add_dated
+-- access: public
+-- shared transaction: now
+INSERT INTO dated (id) VALUES (:id);";
+
+/// Pushes a write of each of `names`, with its index as the id, and returns the ids of each transaction.
+async fn push_and_list_transactions(extra_sql: &str, names: &[&str]) -> (Fixture, String) {
+    let schema = format!("{SCHEMA}{TABLES_SQL}{LEAKING_TRIGGER_SQL}{extra_sql}");
+    let fixture =
+        Fixture::start_with(&schema, QUERIES, &(format_edit("") + FOLLOWING_MUTATIONS)).await;
+    let options = Options { push_connection_count: 1, ..Options::new(&fixture.server.get_url()) };
+    let node = Node::start(options).await;
+    let mutations =
+        (0..).zip(names).map(|(id, name)| create_mutation(&fixture.catalog, name, &[("id", id)]));
+    let mut request = create_push(1, 1, mutations.collect());
+    request.claims_json = r#"{"sub": "own"}"#.into();
+    push_until_decided(&node.database, request).await;
+    let transactions = fixture.run_sql(
+        "SELECT string_agg(id::text, ' ' ORDER BY id) FROM (
+             SELECT id, xmin FROM history UNION ALL SELECT id, xmin FROM stamps
+             UNION ALL SELECT id, xmin FROM tickets UNION ALL SELECT id, xmin FROM dated) AS writes (id, row_xid)
+         GROUP BY pg_xact_commit_timestamp(row_xid) ORDER BY min(id)",
+    );
+    (fixture, transactions)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_without_an_observing_function_follow_one_that_commits_alone_in_a_reset_session() {
+    let names = [
+        "add_stamp",
+        "edit",
+        "add_stamp",
+        "add_stamp",
+        "edit",
+        "add_ticket",
+        "edit",
+        "edit",
+        "add_stamp",
+        "add_dated",
+        "add_stamp",
+    ];
+    let (fixture, transactions) = push_and_list_transactions("", &names).await;
+    assert_eq!(transactions, "0\n1 2 3\n4 5\n6\n7 8\n9 10");
+    let sql = "SELECT DISTINCT local_time FROM stamps;
+               SELECT subject FROM tickets UNION SELECT subject FROM history";
+    assert_eq!(fixture.run_sql(sql), "00\nown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_follows_one_that_commits_alone_if_a_trigger_can_be_deferred() {
+    let sql = "CREATE CONSTRAINT TRIGGER deferred AFTER DELETE ON history DEFERRABLE
+               FOR EACH ROW EXECUTE FUNCTION set_time()";
+    let (_, transactions) =
+        push_and_list_transactions(sql, &["edit", "add_stamp", "add_stamp"]).await;
+    assert_eq!(transactions, "0\n1 2");
 }

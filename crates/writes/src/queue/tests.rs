@@ -77,7 +77,7 @@ fn short_backlogs_go_first_and_no_two_devices_share_a_transaction() {
 }
 
 #[test]
-fn transaction_ends_around_a_write_that_the_database_has_reported_to_commit_alone() {
+fn transaction_begins_at_each_write_that_the_database_has_reported_to_commit_alone() {
     let mut queue = create_queue(1);
     let mut push = create_push(1, 1, 10);
     for index in [2, 3, 7] {
@@ -86,7 +86,7 @@ fn transaction_ends_around_a_write_that_the_database_has_reported_to_commit_alon
     queue.add_push(push);
     let first = take_expected(&mut queue, 1, 0..10);
     assert_eq!(commit_through(&mut queue, first, 2, None), None);
-    commit_ranges(&mut queue, [2..3, 3..4, 4..7, 7..8, 8..10]);
+    commit_ranges(&mut queue, [2..3, 3..7, 7..10]);
     assert_eq!(queue.get_write_count(), 0);
 }
 
