@@ -73,17 +73,25 @@ DECLARE
     basis_count integer := 0;
     next_basis_index integer := bases #> '{0,first_index}';
     basis jsonb;
-    -- The result of muster.list_divergences for `basis`, or NULL if it must be read, and by state that of muster.match_guards.
+    -- The result of muster.list_divergences for `basis`, or NULL if it must be read.
     divergences jsonb;
+    has_divergence boolean;
+    -- The results of muster.match_guards by state and `has_unshown_guard`, and their index for the present write.
     matches jsonb[];
+    match_number integer;
+    has_unshown_guard boolean;
     doubt jsonb;
     write_arguments text[];
     -- These are described in seen_versions.sql.
-    seen_write jsonb;
-    own_changes jsonb := '{"unchecked_ids": "{}", "unseen_xids": "{}"}'::jsonb || CASE WHEN checks[1]::jsonb ? 'checks_targets' THEN '{"checks_targets": true}' ELSE '{}' END::jsonb;
+    seen_at_us bigint;
+    counted_ids oid[];
+    unchecked_ids oid[] := '{}';
+    unseen_xids xid[] := '{}';
+    checks_targets boolean := (checks[1]::jsonb ? 'checks_targets') IS TRUE;
     observation record;
     is_lost boolean;
     is_observed boolean;
+    is_only_counted boolean;
     -- The states of the applied writes that were not observed.
     unobserved_numbers integer[] := '{}';
     records_commit boolean := false;
@@ -111,18 +119,17 @@ BEGIN
         mutation_id := mutation_ids[index];
         write_checks := checks[index];
         rejection := write_checks -> 'rejection';
-        IF index = next_basis_index THEN
-            IF basis - '{first_index,precedes_unshown_guard,has_unshown_guard}'::text[] IS DISTINCT FROM
-                (bases -> basis_count) - '{first_index,precedes_unshown_guard,has_unshown_guard}'::text[]
-            THEN
-                divergences := NULL;
-                seen_write := NULL;
+        WHILE index >= next_basis_index LOOP
+            IF basis IS NULL OR NOT basis @> ((bases -> basis_count) - '{first_index,precedes_unshown_guard,has_unshown_guard,unshown_guard_indexes}'::text[]) THEN
+                -- Only this transaction decides the writes from its first.
+                divergences := CASE WHEN has_divergence IS NULL AND (bases -> basis_count -> 'first_sequence')::bigint >= first_sequence THEN '[]' END;
+                matches := NULL;
+                seen_at_us := NULL;
             END IF;
             basis := bases -> basis_count;
             basis_count := basis_count + 1;
             next_basis_index := bases -> basis_count -> 'first_index';
-            matches := NULL;
-        END IF;
+        END LOOP;
         IF rejection IS NULL AND mutation_id IS NOT NULL THEN
             state_number := array_position(examined_ids, mutation_id);
             IF state_number IS NULL THEN
@@ -209,35 +216,47 @@ BEGIN
                     divergences := muster.list_divergences(basis, push_subject, push_device_id, push_stream_id);
                     matches := NULL;
                 END IF;
-                IF divergences <> '[]' AND matches[state_number] IS NULL THEN
-                    matches[state_number] := coalesce(muster.match_guards(CASE WHEN mutation_id <> 0 THEN state ELSE state || jsonb_build_object(
-                        'guards', ARRAY(SELECT DISTINCT muster.list_guards(0, state -> 'undeclared_code', state -> 'scopes'))) END,
-                        divergences, basis -> 'has_unshown_guard' = 'true'), '[]');
-                END IF;
-                IF matches[state_number] <> '[]' THEN
-                    doubt := muster.find_doubt(
-                        matches[state_number], arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
-                        basis, push_subject, push_device_id, push_stream_id);
+                IF divergences <> '[]' THEN
+                    has_unshown_guard := (basis -> 'unshown_guard_indexes' @> to_jsonb(index) OR basis -> 'has_unshown_guard' = 'true') IS TRUE;
+                    match_number := 2 * state_number + has_unshown_guard::integer;
+                    IF matches[match_number] IS NULL THEN
+                        IF mutation_id = 0 THEN
+                            state['guards'] := to_jsonb(ARRAY(SELECT DISTINCT muster.list_guards(0, state -> 'undeclared_code', state -> 'scopes')));
+                        END IF;
+                        matches[match_number] := coalesce(muster.match_guards(state, divergences, has_unshown_guard), '[]');
+                        state := states[state_number];
+                    END IF;
+                    IF matches[match_number] <> '[]' THEN
+                        doubt := muster.find_doubt(
+                            matches[match_number], arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))],
+                            basis, push_subject, push_device_id, push_stream_id);
+                    END IF;
                 END IF;
             END IF;
-            is_observed := NOT is_lost AND (doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ?& '{undeclared_code,guards}'
-                OR basis IS NOT NULL AND (state ? 'precedes_guards' OR own_changes ? 'checks_targets' OR basis -> 'precedes_unshown_guard' = 'true' AND state ? 'has_code')
-                   AND (state ?| '{keyed_statements,has_code}' OR mutation_id = 0)
+            is_observed := NOT is_lost AND (doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ? 'undeclared_code' AND state ? 'guards'
+                OR basis IS NOT NULL AND (checks_targets OR state ? 'precedes_guards' OR state ? 'has_code' AND basis -> 'precedes_unshown_guard' = 'true')
+                   AND (state ? 'has_code' OR state ? 'keyed_statements' OR mutation_id = 0)
                    -- Among rows that all devices share, further checks would find few seen versions, and hold those rows for longer.
-                   AND (cardinality((own_changes ->> 'unseen_xids')::xid[]) < 16 OR own_changes ? 'checks_targets'));
+                   AND (cardinality(unseen_xids) < 16 OR checks_targets));
             IF is_observed OR is_lost OR is_traced THEN
                 write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
-                write_checks := coalesce(write_checks, '{}') || jsonb_strip_nulls(jsonb_build_object('doubt', doubt));
-                IF basis IS NOT NULL AND (is_observed OR doubt IS NOT NULL) AND (seen_write IS NULL OR is_lost) THEN
+                IF doubt IS NOT NULL THEN
+                    write_checks := coalesce(write_checks, '{}') || jsonb_build_object('doubt', jsonb_strip_nulls(doubt));
+                END IF;
+                IF basis IS NOT NULL AND (is_observed OR doubt IS NOT NULL) AND (seen_at_us IS NULL OR is_lost) THEN
                     -- The backup can have versions that the device of a write from a lost history had not shown.
-                    seen_write := muster.describe_lost_write(jsonb_build_object(
-                        'known_at_us', least(muster.find_seen_time(basis), (write_checks ->> 'known_at_us')::bigint), 'has_seen_time', true), push_device_id);
+                    seen_at_us := least(muster.find_seen_time(basis), (write_checks ->> 'known_at_us')::bigint);
+                END IF;
+                is_only_counted := doubt IS NULL AND NOT is_traced AND NOT state ?| '{may_skip,inexact_scopes,has_conditional_version,undeclared_code}'
+                    AND current_setting('track_counts') = 'on';
+                IF is_only_counted AND counted_ids IS NULL AND state ? 'has_code' THEN
+                    counted_ids := muster.list_counted_tables();
                 END IF;
                 IF is_lost AND NOT is_traced THEN
                     status := 'needs_serializable';
                     EXIT;
                 ELSIF trace = 'null' THEN
-                    PERFORM set_config('muster.trace', muster.create_trace(mutation_id, write_arguments, write_checks - 'trace', push_device_id, seen_write)::text, true)
+                    PERFORM set_config('muster.trace', muster.create_trace(mutation_id, write_arguments, write_checks - 'trace', push_device_id, seen_at_us)::text, true)
                     WHERE is_lost OR doubt IS NOT NULL;
                     RETURN;
                 ELSIF NOT is_lost AND doubt IS NULL THEN
@@ -254,8 +273,9 @@ BEGIN
                     EXECUTE state ->> 'constraint_modes_sql';
                 END IF;
                 IF is_observed THEN
-                    observation := muster.run_observed_mutation(mutation_id, write_arguments, write_checks, state, seen_write, jsonb_build_object(
-                        'subject', push_subject, 'device', push_device_id, 'stream_id', push_stream_id, 'sequence', first_sequence + index - 1), own_changes);
+                    observation := muster.run_observed_mutation(
+                        mutation_id, write_arguments, write_checks, state, push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
+                        seen_at_us, CASE WHEN is_only_counted THEN coalesce(counted_ids, '{}') END, checks_targets, unchecked_ids, unseen_xids);
                     no_row_reason := observation.no_row_reason;
                 ELSE
                     no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])
@@ -322,8 +342,11 @@ BEGIN
                 PERFORM muster.record_rejected_scopes((push_subject, push_device_id, rejected_name, states[array_position(examined_ids, mutation_id)] -> 'scopes',
                     push_stream_id, first_sequence + index - 1), (basis -> 'first_sequence')::bigint);
             END IF;
+            has_divergence := true;
             IF mutation_id = 0 OR NOT divergences @> jsonb_build_array(jsonb_build_object('mutation', rejected_name, 'code', rejection -> 'code')) THEN
-                divergences := NULL;
+                divergences := CASE WHEN mutation_id = ANY (rejected_ids) AND (basis -> 'first_sequence')::bigint < first_sequence + index THEN divergences
+                    || muster.describe_divergences(states[array_position(examined_ids, mutation_id)] -> 'scopes', rejected_name, rejection ->> 'code') END;
+                matches := NULL;
             END IF;
             IF first_sequence + index - 1 = ANY (dependency_sequences) THEN
                 checks := muster.add_rejected_dependencies(checks, push_subject, push_device_id, mutation_ids,
@@ -332,11 +355,15 @@ BEGIN
         ELSIF mutation_id IS NULL THEN
             NULL;
         ELSIF is_observed THEN
-            own_changes := observation.own_changes;
-            divergences := CASE WHEN NOT observation.has_skip THEN divergences END;
+            unchecked_ids := observation.unchecked_ids;
+            unseen_xids := observation.unseen_xids;
+            IF observation.has_skip THEN
+                has_divergence := true;
+                divergences := NULL;
+            END IF;
         ELSIF state_number <> ALL (unobserved_numbers) THEN
             unobserved_numbers := unobserved_numbers || state_number;
-            own_changes['unchecked_ids'] := to_jsonb(((own_changes ->> 'unchecked_ids')::oid[] || (state ->> 'updated_ids')::oid[])::text);
+            unchecked_ids := muster.add_ids(unchecked_ids, (state ->> 'updated_ids')::oid[]);
         END IF;
         decided_count := index;
         EXIT WHEN is_alone;
@@ -364,7 +391,7 @@ BEGIN
     IF NOT is_traced OR NOT is_lost THEN
         unused := muster.mark_push();
         IF records_commit THEN
-            unused := muster.record_device_commit(push_device_id, own_changes, basis);
+            unused := muster.record_device_commit(push_device_id, unchecked_ids, unseen_xids, counted_ids, basis);
         END IF;
     END IF;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.

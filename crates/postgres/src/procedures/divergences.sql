@@ -7,8 +7,9 @@
 --   first_index              the first write of the call that has it
 --   first_sequence           the first undecided write of their stream, or 0 if an earlier stream had one
 --   epoch, lsn               the oldest position from which their arguments may come
---   has_unshown_guard        they call a function, or compare an argument with a value that the device did not show
---   precedes_unshown_guard   they or a later pending write do
+--   unshown_guard_indexes    those that call a function, or compare an argument with a value that the device did not show
+--   has_unshown_guard        from a node of 0.4.0, whether they all do
+--   precedes_unshown_guard   each of them or a later pending write does
 --
 -- A scope is a JSON object. It is empty for undeclared code, which can write any row, and otherwise has:
 --   table_id   a table that the mutation writes
@@ -109,6 +110,7 @@ DECLARE
     first_sequence bigint := basis -> 'first_sequence';
     seen_at_us bigint := CASE WHEN first_sequence = 0 THEN muster.find_seen_time(basis) END;
     diverged record;
+    diverged_code text;
     known_scopes jsonb;
     divergences jsonb;
 BEGIN
@@ -123,9 +125,20 @@ BEGIN
         SELECT scopes INTO known_scopes FROM muster.rejected_scopes
         WHERE (subject, device_id, mutation, stream_id) = (own_subject, device, diverged.mutation, stream) AND sequence >= first_sequence;
         known_scopes := coalesce(known_scopes, muster.find_scopes(diverged.mutation));
-        divergences := divergences || (
-            SELECT coalesce(jsonb_agg(scope || jsonb_build_object('mutation', diverged.mutation, 'code', code)), '[]')
-            FROM unnest(diverged.codes) AS code, jsonb_array_elements(known_scopes) AS scope);
+        FOREACH diverged_code IN ARRAY diverged.codes LOOP
+            divergences := divergences || muster.describe_divergences(known_scopes, diverged.mutation, diverged_code);
+        END LOOP;
+    END LOOP;
+    RETURN divergences;
+END $$;
+
+-- The elements of muster.list_divergences for the `scopes` of a rejected write.
+CREATE OR REPLACE FUNCTION muster.describe_divergences(scopes jsonb, mutation text, code text) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    divergences jsonb := '[]';
+BEGIN
+    FOR index IN 0 .. jsonb_array_length(scopes) - 1 LOOP
+        divergences := divergences || (scopes -> index || jsonb_build_object('mutation', mutation, 'code', code));
     END LOOP;
     RETURN divergences;
 END $$;

@@ -11,22 +11,21 @@
 --   declared_xid null, or that of a later restore's declaration. No version after that is the backup's, whatever its clock says.
 --   decided_us   when it was first decided, or null if it was pending
 --   has_seen_time  its device had shown every commit before known_at_us, and only a version that it had shown is older
--- For a write in doubt, it also has the `doubt` of divergences.sql, the `target_ids` of its statements without a key,
--- and what seen_versions.sql adds.
+-- For a write in doubt, it also has the `doubt` of divergences.sql, and the `target_ids` of its statements without a key.
 
 -- Whether a newer version rejects the write with `checks`. The others are traced only for the sake of the writes that follow them.
 CREATE OR REPLACE FUNCTION muster.is_checked(checks jsonb, applies_after_restore boolean) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN checks ?| '{latest_us,known_at_us}' AND NOT applies_after_restore AND NOT checks ? 'is_current';
 
--- The `trace` of a write with `checks`. `seen_write` is that of seen_versions.sql.
-CREATE OR REPLACE FUNCTION muster.create_trace(mutation_id bigint, arguments text[], checks jsonb, device uuid, seen_write jsonb) RETURNS jsonb
+-- The `trace` of a write with `checks`. `seen_at_us` is that of seen_versions.sql.
+CREATE OR REPLACE FUNCTION muster.create_trace(mutation_id bigint, arguments text[], checks jsonb, device uuid, seen_at_us bigint) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
     doubt_trace jsonb;
 BEGIN
     IF checks ? 'doubt' THEN
-        doubt_trace := muster.trace_write(mutation_id, arguments, checks, device, seen_write || jsonb_build_object(
-            'doubt', checks -> 'doubt', 'own_changes', '{}'::jsonb, 'accepts_unchecked', checks #> '{doubt,is_possible}', 'target_ids', ARRAY(
+        doubt_trace := muster.trace_write(mutation_id, arguments, checks, device, muster.describe_seen_write(device, seen_at_us) || jsonb_build_object(
+            'doubt', checks -> 'doubt', 'target_ids', ARRAY(
                 SELECT to_regclass(own ->> 'table')::oid FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) AS own
                 WHERE own ->> 'action' IN ('Update', 'Delete') AND own -> 'has_unknown_targets' = 'true')::text));
     END IF;

@@ -1,92 +1,65 @@
 -- A device has *seen* a row version that was committed before the position of its write's basis, or that its own write has
 -- inserted, or has made from a seen version. muster.device_commits has the transactions of those writes.
 --
--- `own_changes` describes the present transaction as that table does, with `unchecked_ids` and `unseen_xids`.
+-- The `unchecked_ids` and `unseen_xids` of a function describe the present transaction, as that table does for others. `seen_at_us` is the
+-- result of muster.find_seen_time.
 
--- Whether the version is one that `seen_write`'s own device has made, and has seen. `seen_write` is a result of muster.describe_lost_write.
-CREATE OR REPLACE FUNCTION muster.is_own_seen_version(row_xid xid, table_id oid, seen_write jsonb) RETURNS boolean
+-- The `unchecked_ids` and `unseen_xids` of the device's transaction that has made a committed version, or NULLs.
+CREATE OR REPLACE FUNCTION muster.find_device_commit(device uuid, row_xid xid, committed_at timestamptz, OUT unchecked_ids oid[], OUT unseen_xids xid[])
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+BEGIN
+    SELECT last.unchecked_ids, last.unseen_xids INTO unchecked_ids, unseen_xids
+    FROM (SELECT xmin AS own_xid, * FROM muster.device_commits WHERE device_id = device AND recorded_at <= committed_at ORDER BY recorded_at DESC LIMIT 1) AS last
+    -- A subtransaction has the commit time of its transaction, whose xid precedes it.
+    WHERE muster.find_commit_time(own_xid) = committed_at AND age(own_xid) >= age(row_xid);
+END $$;
+
+-- `seen` or `unchecked` for a version that the device has made, unless it was from an unseen one. Otherwise NULL.
+CREATE OR REPLACE FUNCTION muster.classify_own_version(row_xid xid, table_id oid, device uuid, unchecked_ids oid[], unseen_xids xid[]) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
     committed_at timestamptz := muster.find_commit_time(row_xid);
-    own record;
+    own_commit record;
 BEGIN
-    IF committed_at IS NULL THEN
-        SELECT muster.is_running_xid(row_xid) AS is_own, (seen_write #>> '{own_changes,unchecked_ids}')::oid[] AS unchecked_ids,
-               (seen_write #>> '{own_changes,unseen_xids}')::xid[] AS unseen_xids INTO own;
-    ELSE
-        -- A subtransaction has the commit time of its transaction, whose xid precedes it.
-        SELECT muster.find_commit_time(xmin) = committed_at AND age(xmin) >= age(row_xid) AS is_own, unchecked_ids, unseen_xids INTO own
-        FROM muster.device_commits WHERE device_id = (seen_write ->> 'device')::uuid AND recorded_at <= committed_at ORDER BY recorded_at DESC LIMIT 1;
+    IF committed_at IS NOT NULL THEN
+        own_commit := muster.find_device_commit(device, row_xid, committed_at);
+        unchecked_ids := own_commit.unchecked_ids;
+        unseen_xids := own_commit.unseen_xids;
+    ELSIF NOT muster.is_running_xid(row_xid) THEN
+        RETURN NULL;
     END IF;
-    RETURN (own.is_own AND row_xid <> ALL (own.unseen_xids)
-        AND (seen_write -> 'accepts_unchecked' = 'true' OR NOT own.unchecked_ids && ARRAY[0, table_id])) IS TRUE;
+    RETURN CASE WHEN row_xid <> ALL (unseen_xids) THEN CASE WHEN unchecked_ids && ARRAY[0, table_id] THEN 'unchecked' ELSE 'seen' END END;
 END $$;
 
--- Whether the version is seen. `seen_write` is as above.
-CREATE OR REPLACE FUNCTION muster.is_seen_version(row_xid xid, table_id oid, seen_write jsonb) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- The `lost_write` of restore_rule.sql for which a seen version is an older one.
+CREATE OR REPLACE FUNCTION muster.describe_seen_write(device uuid, seen_at_us bigint) RETURNS jsonb LANGUAGE sql
+RETURN muster.describe_lost_write(jsonb_build_object('known_at_us', seen_at_us, 'has_seen_time', true), device);
+
+-- Whether a version is seen although its commit time does not show that: a backup has it, or a replay has made it.
+CREATE OR REPLACE FUNCTION muster.is_restored_version(row_xid xid, table_id oid, device uuid, seen_at_us bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
+    seen_write jsonb;
     backup record;
 BEGIN
-    IF muster.is_committed_by(row_xid, (seen_write ->> 'known_at_us')::bigint, NULL, NULL) OR muster.is_own_seen_version(row_xid, table_id, seen_write) THEN
-        RETURN true;
-    END IF;
     -- Only a commit time that is missing, or is another server's, needs the marks.
-    IF muster.get_microseconds(muster.find_commit_time(row_xid)) > (seen_write ->> 'known_at_us')::bigint THEN
-        RETURN muster.find_version_basis(row_xid, table_id, seen_write - 'own_changes', NULL, NULL, NULL) IS NOT NULL;
+    IF muster.get_microseconds(muster.find_commit_time(row_xid)) > seen_at_us THEN
+        RETURN CASE WHEN EXISTS (SELECT FROM muster.recovered_versions WHERE id = (SELECT muster.extend_xid(row_xid)))
+                    THEN muster.find_version_basis(row_xid, table_id, muster.describe_seen_write(device, seen_at_us), NULL, NULL, NULL) END IS NOT NULL;
     END IF;
+    seen_write := muster.describe_seen_write(device, seen_at_us);
     backup := muster.find_backup_xids(table_id, muster.get_shared_time(seen_write));
-    RETURN muster.find_version_basis(row_xid, table_id, seen_write - 'own_changes', backup.marked_xid, backup.finished_xid, backup.loaded_xid) IS NOT NULL;
+    RETURN muster.find_version_basis(row_xid, table_id, seen_write, backup.marked_xid, backup.finished_xid, backup.loaded_xid) IS NOT NULL;
 END $$;
 
--- The members `updated_ids`, `updating_count` and `keyed_statements` of a state.
-CREATE OR REPLACE FUNCTION muster.describe_updates(statements jsonb, has_code boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (
-        SELECT jsonb_build_object(
-            'updated_ids', CASE WHEN has_code THEN '{0}' ELSE ARRAY(
-                SELECT DISTINCT table_id FROM jsonb_array_elements(statements) AS own, muster.list_column_origins(to_regclass(own ->> 'table'), '*')
-                -- An insert can put back what a deletion has read.
-                WHERE own -> 'updated' <> '[]' OR own ->> 'action' = 'Insert'
-                    AND statements @> jsonb_build_array(jsonb_build_object('action', 'Delete', 'table', own -> 'table'))) END::text,
-            'updating_count', count(*) FILTER (WHERE is_updating),
-            'keyed_statements', CASE WHEN bool_or(is_updating AND NOT has_unknown_targets) THEN jsonb_agg(part) END)
-        FROM jsonb_to_recordset(statements) AS part (
-                 "table" text, action text, key jsonb, has_unknown_targets boolean, updated jsonb, stored_arguments jsonb, stepped jsonb, conditional jsonb),
-             LATERAL (SELECT action = 'Delete' OR updated <> '[]') AS kinds (is_updating));
-END $$;
+-- `ids`, which has `new_ids` at its end unless it had them all.
+CREATE OR REPLACE FUNCTION muster.add_ids(ids oid[], new_ids oid[]) RETURNS oid[] LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN ids @> new_ids THEN ids ELSE ids || new_ids END;
 
--- Locks the rows of muster.list_keyed_targets. The result has for each the `table_id`, the `condition`, the `number` of its statement and,
--- if the row exists, the `row_table_id` and the `row_xid` of its version.
-CREATE OR REPLACE FUNCTION muster.lock_keyed_targets(statements jsonb, arguments text[]) RETURNS jsonb LANGUAGE plpgsql AS $$
-DECLARE
-    target record;
-    row_table_id oid;
-    row_xid xid;
-    targets jsonb := '[]';
+-- The relations whose rows a write of the application can change.
+CREATE OR REPLACE FUNCTION muster.list_counted_tables() RETURNS oid[] LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    FOR target IN SELECT * FROM muster.list_keyed_targets(statements, arguments) LOOP
-        EXECUTE format('SELECT tableoid, xmin FROM %s WHERE %s FOR NO KEY UPDATE', target.table_id::regclass, target.condition) INTO row_table_id, row_xid;
-        targets := targets || (to_jsonb(target) || jsonb_build_object('row_table_id', row_table_id, 'row_xid', row_xid));
-    END LOOP;
-    RETURN targets;
-EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation OR check_violation OR feature_not_supported THEN
-    RETURN '[]';
-END $$;
-
--- The version of a target's row, and the texts of those columns that `statement` would change by an argument or an increment.
-CREATE OR REPLACE FUNCTION muster.read_target(target jsonb, statement jsonb, arguments text[], OUT row_xid xid, OUT row_tid tid, OUT changing_values jsonb)
-LANGUAGE plpgsql AS $$
-BEGIN
-    EXECUTE format('SELECT xmin, ctid, jsonb_strip_nulls(''{}''::jsonb%s) FROM %s WHERE %s', (
-            SELECT string_agg(format(' || jsonb_build_object(%L, CASE WHEN %s THEN quote_nullable(%I) END)', attname,
-                CASE WHEN number IS NULL THEN 'true'
-                     ELSE format('%I::text IS DISTINCT FROM %L::%s::text', attname, arguments[number], format_type(atttypid, atttypmod)) END, attname), '')
-            FROM pg_attribute, CAST(statement -> 'stored_arguments' ->> attname AS integer) AS number
-            WHERE attrelid = (target ->> 'table_id')::oid AND statement -> 'updated' ? attname AND (number IS NOT NULL OR statement -> 'stepped' ? attname)),
-        (target ->> 'table_id')::oid::regclass, target ->> 'condition')
-    INTO row_xid, row_tid, changing_values;
-EXCEPTION WHEN data_exception OR check_violation OR not_null_violation OR insufficient_privilege THEN
-    EXECUTE format('SELECT xmin, ctid FROM %s WHERE %s', (target ->> 'table_id')::oid::regclass, target ->> 'condition') INTO row_xid, row_tid;
+    RETURN 'pg_largeobject'::regclass::oid || ARRAY(
+        SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace);
 END $$;
 
 -- How many scans of the table the foreign keys of the mutation's own inserts certainly make.
@@ -101,125 +74,167 @@ BEGIN
 END $$;
 
 -- Has the result of muster.run_mutation, for a write with `state` that is in doubt, can skip a row, or precedes one that can be in doubt.
--- `seen_write` is NULL without a basis. `write` has the `subject`, `device`, `stream_id` and `sequence`. `has_skip` says that it has
--- recorded a skip. It raises MU105 if it needs a trace, and MU106 if the earlier writes of its transaction must check their targets.
+-- `seen_at_us` is NULL without a basis. `counted_ids` is the result of muster.list_counted_tables if only the write's changes matter, and NULL
+-- if its reads can too. `has_skip` says that it has recorded a skip.
+-- It raises MU105 if it needs a trace, and MU106 if the earlier writes of its transaction must check their targets.
 CREATE OR REPLACE FUNCTION muster.run_observed_mutation(
-    mutation_id bigint, arguments text[], checks jsonb, state jsonb, seen_write jsonb, write jsonb,
-    INOUT own_changes jsonb, OUT no_row_reason text, OUT has_skip boolean)
+    mutation_id bigint, arguments text[], checks jsonb, state jsonb, own_subject text, device uuid, stream uuid, own_sequence bigint,
+    seen_at_us bigint, counted_ids oid[], checks_targets boolean,
+    INOUT unchecked_ids oid[], INOUT unseen_xids xid[], OUT no_row_reason text, OUT has_skip boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
-    device uuid := write ->> 'device';
-    start_time timestamptz := clock_timestamp();
-    is_traced boolean := checks ? 'trace';
-    doubt jsonb := CASE WHEN NOT is_traced THEN checks -> 'doubt' END;
-    statements jsonb := coalesce(state -> 'keyed_statements', (SELECT deployed.statements FROM muster.find_mutation(mutation_id) AS deployed WHERE mutation_id = 0));
-    targets jsonb := CASE WHEN seen_write IS NULL OR statements IS NULL THEN '[]' ELSE muster.lock_keyed_targets(statements, arguments) END;
-    node_role text := current_setting('role');
-    unseen_targets jsonb := '[]';
+    start_time timestamptz;
+    is_traced boolean;
+    doubt jsonb;
+    -- The argument of muster.record_skip.
+    write jsonb;
+    statements jsonb := state -> 'keyed_statements';
+    targets jsonb;
+    target_ids oid[];
+    node_role text;
+    unseen_targets jsonb;
     target jsonb;
     statement jsonb;
     row_xid xid;
     row_table_id oid;
+    own_kind text;
     present record;
+    -- Per element of `counted_ids`, the rows inserted, updated and deleted.
+    old_counts bigint[];
+    position integer;
     old_counters jsonb;
     accessed record;
-    unchecked_ids oid[] := own_changes ->> 'unchecked_ids';
-    unseen_xids xid[] := own_changes ->> 'unseen_xids';
-    scanned_ids oid[] := '{}';
-    inserted_ids oid[] := '{}';
-    has_change boolean := false;
+    scanned_ids oid[];
+    inserted_ids oid[];
+    has_change boolean;
     -- It has deleted a row that may be unseen, so an inserted one may be a copy. PostgreSQL counts a move to another partition so too.
-    may_copy_row boolean := false;
+    may_copy_row boolean;
 BEGIN
-    has_skip := false;
-    PERFORM set_config('muster.has_skipped', 'off', true) WHERE state ? 'may_skip';
-    seen_write := seen_write || jsonb_build_object('own_changes', own_changes);
+    IF mutation_id = 0 THEN
+        statements := (SELECT deployed.statements FROM muster.find_mutation(mutation_id) AS deployed);
+    END IF;
+    targets := CASE WHEN seen_at_us IS NULL OR statements IS NULL THEN '[]'
+                    WHEN state ? 'has_static_targets' AND state -> 'is_outdated' = 'false' THEN muster.lock_static_targets(mutation_id, arguments)
+                    ELSE muster.lock_keyed_targets(statements, arguments) END;
     FOR index IN 0 .. jsonb_array_length(targets) - 1 LOOP
         target := targets -> index;
         row_xid := target ->> 'row_xid';
+        CONTINUE WHEN row_xid IS NULL;
         row_table_id := target ->> 'row_table_id';
-        CONTINUE WHEN row_xid IS NULL OR muster.is_seen_version(row_xid, row_table_id, seen_write);
-        statement := CASE WHEN state ? 'undeclared_code' THEN statements -> ((target -> 'number')::integer - 1) END;
-        unseen_targets := unseen_targets || (target || jsonb_build_object(
-            'old', muster.read_target(target, statement, arguments), 'is_running', muster.is_running_xid(row_xid),
-            'is_unchecked', muster.is_own_seen_version(row_xid, row_table_id, seen_write || '{"accepts_unchecked": true}')));
+        target_ids := target_ids || row_table_id;
+        CONTINUE WHEN muster.is_committed_by(row_xid, seen_at_us, NULL, NULL);
+        own_kind := muster.classify_own_version(row_xid, row_table_id, device, unchecked_ids, unseen_xids);
+        CONTINUE WHEN own_kind = 'seen' OR NOT muster.is_running_xid(row_xid) AND muster.is_restored_version(row_xid, row_table_id, device, seen_at_us);
+        unseen_targets := coalesce(unseen_targets, '[]') || (target || jsonb_build_object(
+            'is_running', muster.is_running_xid(row_xid), 'is_unchecked', own_kind IS NOT NULL, 'changing_values', CASE WHEN state ? 'undeclared_code'
+                THEN (muster.read_target(target, statements -> ((target -> 'number')::integer - 1), arguments)).changing_values END));
     END LOOP;
-    IF doubt IS NOT NULL OR state ?| '{has_code,inexact_scopes}' THEN
-        old_counters := muster.read_access_counters();
+    IF counted_ids IS NULL THEN
+        start_time := clock_timestamp();
+        is_traced := checks ? 'trace';
+        doubt := CASE WHEN is_traced IS NOT TRUE THEN checks -> 'doubt' END;
+        write := jsonb_build_object('subject', own_subject, 'device', device, 'stream_id', stream, 'sequence', own_sequence);
+        old_counters := CASE WHEN doubt IS NOT NULL OR state ?| '{has_code,inexact_scopes}' THEN muster.read_access_counters() END;
+        IF state ? 'may_skip' THEN
+            PERFORM set_config('muster.has_skipped', 'off', true);
+        END IF;
+    ELSIF state ? 'has_code' THEN
+        old_counts := ARRAY(
+            SELECT ARRAY[pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)] FROM unnest(counted_ids) AS id);
     END IF;
-    no_row_reason := muster.run_checked_mutation(mutation_id, arguments, 0, checks, device);
+    node_role := current_setting('role');
+    no_row_reason := CASE WHEN checks IS NULL THEN muster.run_mutation(mutation_id, arguments, 0) ELSE muster.run_checked_mutation(mutation_id, arguments, 0, checks, device) END;
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     ELSIF state ? 'has_code' THEN
         SET CONSTRAINTS ALL IMMEDIATE;
-        PERFORM set_config('role', node_role, true);
+        IF current_setting('role') <> node_role THEN
+            PERFORM set_config('role', node_role, true);
+        END IF;
     END IF;
 
-    FOR accessed IN
-        SELECT table_id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(scans + fetched) > 0 AS is_read, sum(scans) AS scans,
-               (SELECT count(*) FROM jsonb_array_elements(targets) AS own WHERE (own ->> 'table_id')::oid = table_id) AS target_count,
-               (SELECT count(*) FROM jsonb_array_elements(targets) AS own WHERE (own ->> 'row_table_id')::oid = table_id) AS row_count
-        FROM muster.list_accesses(old_counters) WHERE old_counters IS NOT NULL GROUP BY table_id
-    LOOP
-        -- Each statement with a key accounts for one scan of its table.
-        IF accessed.is_read AND accessed.scans NOT BETWEEN 1 AND accessed.target_count
-            AND muster.is_in_scope(doubt, accessed.table_id, accessed.updated + accessed.deleted > 0)
-        THEN
-            RAISE USING ERRCODE = 'MU105';
-        ELSIF accessed.updated + accessed.deleted > accessed.row_count AND accessed.is_read AND (NOT is_traced OR checks #> '{doubt,is_possible}' = 'true') THEN
-            unchecked_ids := unchecked_ids || accessed.table_id;
-            may_copy_row := may_copy_row OR accessed.deleted > 0;
-        ELSIF accessed.inserted + accessed.updated + accessed.deleted = 0 AND accessed.scans > accessed.target_count AND state ? 'undeclared_code' THEN
-            IF accessed.scans > accessed.target_count + muster.count_reference_checks(mutation_id, arguments, accessed.table_id) THEN
-                scanned_ids := scanned_ids || accessed.table_id;
+    IF old_counts IS NOT NULL THEN
+        FOREACH position IN ARRAY ARRAY(
+            SELECT number::integer FROM unnest(counted_ids) WITH ORDINALITY AS tables (id, number)
+            WHERE pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)
+                > old_counts[number][2] + old_counts[number][3] + coalesce(cardinality(array_positions(target_ids, id)), 0))
+        LOOP
+            unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[counted_ids[position]]);
+            may_copy_row := may_copy_row OR pg_stat_get_xact_tuples_deleted(counted_ids[position]) > old_counts[position][3];
+        END LOOP;
+    ELSIF old_counters IS NOT NULL THEN
+        FOR accessed IN
+            SELECT table_id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(scans + fetched) > 0 AS is_read, sum(scans) AS scans,
+                   (SELECT count(*) FROM jsonb_array_elements(targets) AS own WHERE (own ->> 'table_id')::oid = table_id) AS target_count,
+                   coalesce(cardinality(array_positions(target_ids, table_id)), 0) AS row_count
+            FROM muster.list_accesses(old_counters) GROUP BY table_id
+        LOOP
+            -- Each statement with a key accounts for one scan of its table.
+            IF accessed.is_read AND accessed.scans NOT BETWEEN 1 AND accessed.target_count
+                AND muster.is_in_scope(doubt, accessed.table_id, accessed.updated + accessed.deleted > 0)
+            THEN
+                RAISE USING ERRCODE = 'MU105';
+            ELSIF accessed.updated + accessed.deleted > accessed.row_count AND accessed.is_read AND (is_traced IS NOT TRUE OR checks #> '{doubt,is_possible}' = 'true') THEN
+                unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[accessed.table_id]);
+                may_copy_row := may_copy_row OR accessed.deleted > 0;
+            ELSIF accessed.inserted + accessed.updated + accessed.deleted = 0 AND accessed.scans > accessed.target_count AND state ? 'undeclared_code' THEN
+                IF accessed.scans > accessed.target_count + muster.count_reference_checks(mutation_id, arguments, accessed.table_id) THEN
+                    scanned_ids := scanned_ids || accessed.table_id;
+                END IF;
+            ELSIF is_traced AND accessed.deleted > 0 THEN
+                may_copy_row := may_copy_row OR accessed.table_id = ANY ((checks #>> '{trace,newer_change_ids}')::oid[]);
             END IF;
-        ELSIF is_traced AND accessed.deleted > 0 THEN
-            may_copy_row := may_copy_row OR accessed.table_id = ANY ((checks #>> '{trace,newer_change_ids}')::oid[]);
-        END IF;
-        IF accessed.inserted > 0 THEN
-            inserted_ids := inserted_ids || accessed.table_id;
-        END IF;
-        has_change := has_change OR accessed.inserted + accessed.updated + accessed.deleted > 0;
-    END LOOP;
-    IF is_traced THEN
-        unchecked_ids := unchecked_ids || (checks #>> '{trace,newer_change_ids}')::oid[];
-    ELSIF old_counters IS NULL AND jsonb_array_length(targets) < (state -> 'updating_count')::integer THEN
-        unchecked_ids := unchecked_ids || (state ->> 'updated_ids')::oid[];
+            IF accessed.inserted > 0 THEN
+                inserted_ids := inserted_ids || accessed.table_id;
+            END IF;
+            has_change := has_change OR accessed.inserted + accessed.updated + accessed.deleted > 0;
+        END LOOP;
+    ELSIF is_traced IS NOT TRUE AND jsonb_array_length(targets) < (state -> 'updating_count')::integer THEN
+        unchecked_ids := muster.add_ids(unchecked_ids, (state ->> 'updated_ids')::oid[]);
+    END IF;
+    IF counted_ids IS NOT NULL AND unseen_targets IS NULL AND may_copy_row IS NOT TRUE THEN
+        RETURN;
+    ELSIF is_traced THEN
+        unchecked_ids := muster.add_ids(unchecked_ids, (checks #>> '{trace,newer_change_ids}')::oid[]);
     END IF;
 
-    FOR index IN 0 .. jsonb_array_length(unseen_targets) - 1 LOOP
+    FOR index IN 0 .. coalesce(jsonb_array_length(unseen_targets), 0) - 1 LOOP
         target := unseen_targets -> index;
         statement := statements -> ((target -> 'number')::integer - 1);
         present := muster.read_target(target, CASE WHEN state ? 'undeclared_code' THEN statement END, arguments);
-        IF muster.is_in_scope(doubt, (target ->> 'row_table_id')::oid, present.row_tid IS DISTINCT FROM (target #>> '{old,row_tid}')::tid)
+        IF muster.is_in_scope(doubt, (target ->> 'row_table_id')::oid, present.row_tid IS DISTINCT FROM (target ->> 'row_tid')::tid)
             AND (doubt -> 'is_possible' = 'false' OR target -> 'is_unchecked' = 'false')
         THEN
-            IF target @> '{"is_running": true, "is_unchecked": true}' AND NOT own_changes ? 'checks_targets' THEN
+            IF target @> '{"is_running": true, "is_unchecked": true}' AND NOT checks_targets THEN
                 RAISE USING ERRCODE = 'MU106';
             END IF;
             PERFORM muster.reject_dependent_write((target ->> 'row_table_id')::oid);
         END IF;
         may_copy_row := may_copy_row OR present.row_xid IS NULL OR statement ->> 'action' = 'Delete';
         IF present.row_xid IS NULL AND statement ->> 'action' <> 'Delete' OR target -> 'is_unchecked' = 'true' THEN
-            unchecked_ids := unchecked_ids || (target ->> 'row_table_id')::oid;
-        ELSIF present.row_tid <> (target #>> '{old,row_tid}')::tid THEN
+            unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[(target ->> 'row_table_id')::oid]);
+        ELSIF present.row_tid <> (target ->> 'row_tid')::tid THEN
             unseen_xids := unseen_xids || present.row_xid;
         END IF;
         -- A trigger has kept a value that the row's last statement replaces, or the statement's own expression can have.
-        IF NOT has_skip AND target -> 'is_unchecked' = 'false' AND (
+        CONTINUE WHEN has_skip OR write IS NULL OR target -> 'is_unchecked' = 'true';
+        IF (
             state ? 'has_conditional_version' AND statement -> 'conditional' <> '[]'
             OR state -> 'guards' @> '[{"kind": "code"}]' AND NOT EXISTS (
                 SELECT FROM jsonb_array_elements(targets) AS later
                 WHERE later @> jsonb_build_object('table_id', target -> 'table_id', 'condition', target -> 'condition') AND later -> 'number' > target -> 'number'
             ) AND EXISTS (
-                SELECT FROM jsonb_each(nullif(target #> '{old,changing_values}', 'null')) WHERE value = present.changing_values -> key))
+                SELECT FROM jsonb_each(nullif(target -> 'changing_values', 'null')) WHERE value = present.changing_values -> key))
         THEN
             PERFORM muster.record_skip(write, muster.describe_skip(mutation_id, arguments, (checks ->> 'call_ids')::bigint[]));
             has_skip := true;
         END IF;
     END LOOP;
     IF may_copy_row THEN
-        unchecked_ids := unchecked_ids || CASE WHEN old_counters IS NULL THEN (state ->> 'updated_ids')::oid[] ELSE inserted_ids END;
+        unchecked_ids := muster.add_ids(unchecked_ids, CASE
+            WHEN old_counters IS NOT NULL THEN inserted_ids
+            WHEN old_counts IS NULL THEN (state ->> 'updated_ids')::oid[]
+            ELSE ARRAY(SELECT id FROM unnest(counted_ids) WITH ORDINALITY AS tables (id, number) WHERE pg_stat_get_xact_tuples_inserted(id) > old_counts[number][1]) END);
     END IF;
 
     IF scanned_ids <> '{}' AND state -> 'guards' @> '[{"kind": "code"}]' THEN
@@ -232,20 +247,21 @@ BEGIN
     IF state ? 'inexact_scopes' THEN
         PERFORM muster.record_possible_skips(write, (
             SELECT jsonb_agg(DISTINCT scope - 'is_only_insert') FROM jsonb_array_elements(state -> 'inexact_scopes') AS scope
-            WHERE NOT (mutation_id <> 0 AND scope -> 'is_only_insert' = 'true' AND (scope ->> 'table_id')::oid = ANY (inserted_ids))), start_time);
+            WHERE NOT (mutation_id <> 0 AND scope -> 'is_only_insert' = 'true' AND (scope ->> 'table_id')::oid = ANY (coalesce(inserted_ids, '{}')))), start_time);
         has_skip := true;
     END IF;
     has_skip := has_skip OR state ? 'may_skip' AND current_setting('muster.has_skipped', true) = 'on';
-    own_changes := own_changes || jsonb_build_object(
-        'unchecked_ids', CASE WHEN cardinality(unchecked_ids) > 8 THEN ARRAY(SELECT DISTINCT unnest(unchecked_ids)) ELSE unchecked_ids END::text,
-        'unseen_xids', unseen_xids::text);
 END $$;
 
 -- Records the present transaction. A later basis of the device is rarely older than `basis`, and only loses own versions if it is.
-CREATE OR REPLACE FUNCTION muster.record_device_commit(device uuid, own_changes jsonb, basis jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.record_device_commit(device uuid, unchecked_ids oid[], unseen_xids xid[], counted_ids oid[], basis jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO muster.device_commits VALUES (device, clock_timestamp(), (own_changes ->> 'unchecked_ids')::oid[], (own_changes ->> 'unseen_xids')::xid[])
-    ON CONFLICT DO NOTHING;
+    -- No write has counted its changes of a new table.
+    IF counted_ids IS NOT NULL AND counted_ids <> muster.list_counted_tables() THEN
+        unchecked_ids := unchecked_ids || ARRAY(SELECT unnest(muster.list_counted_tables()) EXCEPT SELECT unnest(counted_ids));
+    END IF;
+    INSERT INTO muster.device_commits VALUES (device, clock_timestamp(), unchecked_ids, unseen_xids) ON CONFLICT DO NOTHING;
     IF random() * 32 < 1 THEN
         DELETE FROM muster.device_commits WHERE device_id = device
           AND recorded_at < greatest(to_timestamp(muster.find_seen_time(basis) / 1e6) - interval '1 hour', now() - interval '30 days');

@@ -216,17 +216,6 @@ BEGIN
     USING table_id, lost_write, key_columns IS NOT NULL, age(pg_current_xact_id()::xid), backup.marked_xid, backup.finished_xid, backup.loaded_xid;
 END $$;
 
--- The updates, upserts and deletions of `statements` whose arguments give the whole key, with the `condition` for that row.
-CREATE OR REPLACE FUNCTION muster.list_keyed_targets(statements jsonb, arguments text[]) RETURNS TABLE (table_id oid, condition text, number bigint)
-LANGUAGE plpgsql STABLE ROWS 1 SET plan_cache_mode = force_generic_plan AS $$
-BEGIN
-    RETURN QUERY
-    SELECT to_regclass(statement ->> 'table')::oid, string_agg(format('%I = %L', key, arguments[value::integer]), ' AND '), index
-    FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (statement, index), jsonb_each_text(nullif(statement -> 'key', 'null'))
-    WHERE (statement ->> 'action' = 'Delete' OR statement -> 'updated' <> '[]') AND statement -> 'has_unknown_targets' = 'false'
-    GROUP BY index, statement ->> 'table' HAVING bool_and(arguments[value::integer] IS NOT NULL) ORDER BY index;
-END $$;
-
 -- Completes the result of muster.run_with_locks. Being STABLE, it has the snapshot from before the write if both are called in
 -- one statement. `targets` has the rows of muster.list_keyed_targets. A table counts as newer if it must read more than its last
 -- `page_count_min` pages, and cannot within `timeout`.

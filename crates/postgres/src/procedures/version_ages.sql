@@ -105,7 +105,8 @@ BEGIN
     IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write -> 'branched_at_us' = 'null'
         OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
            AND (muster.is_xid_before(row_xid, (lost_write ->> 'declared_xid')::bigint) IS NOT FALSE OR muster.find_commit_time(row_xid) IS NULL)
-        OR lost_write ? 'own_changes' AND muster.is_own_seen_version(row_xid, table_id, lost_write)
+        OR lost_write ? 'doubt' AND muster.classify_own_version(row_xid, table_id, (lost_write ->> 'device')::uuid, NULL, NULL)
+           IN ('seen', CASE WHEN lost_write #> '{doubt,is_possible}' = 'true' THEN 'unchecked' END)
         OR muster.get_microseconds(muster.find_commit_time(row_xid)) > (lost_write #>> '{doubt,skipped_at_us}')::bigint
     THEN
         RETURN muster.get_empty_basis();

@@ -111,13 +111,26 @@ fn encode_bases(request: &PushRequest, range: &Range<usize>) -> Option<Json> {
     let first_basis = (request.bases.values().next().filter(|_| first_start.is_none()))
         .map(|basis| (0, Basis { first_undecided_sequence: i64::MAX as u64, ..*basis }));
     let bases = first_basis.into_iter().chain(bases.map(|(&start, &basis)| (start, basis)));
-    let bases = Vec::from_iter(bases.map(|(start, basis)| {
+    let mut bases = bases.map(|(start, basis)| (start.max(range.start), basis)).peekable();
+    let mut runs = Vec::<(usize, Basis, Vec<usize>)>::new();
+    let get_index = |position: usize| position - range.start + 1;
+    while let Some((start, basis)) = bases.next() {
+        let common_basis = Basis { has_unshown_guard: false, ..basis };
+        if runs.last().is_none_or(|(_, last_basis, _)| *last_basis != common_basis) {
+            runs.push((start, common_basis, Vec::new()));
+        }
+        if let Some((_, _, indexes)) = runs.last_mut().filter(|_| basis.has_unshown_guard) {
+            let end = bases.peek().map_or(range.end, |(next_start, _)| *next_start);
+            indexes.extend((start..end).map(get_index));
+        }
+    }
+    let bases = Vec::from_iter(runs.into_iter().map(|(start, basis, unshown_guard_indexes)| {
         json!({
-            "first_index": start.saturating_sub(range.start) + 1,
+            "first_index": get_index(start),
             "first_sequence": basis.first_undecided_sequence,
             "epoch": basis.position.epoch.cast_signed(),
             "lsn": basis.position.lsn,
-            "has_unshown_guard": basis.has_unshown_guard,
+            "unshown_guard_indexes": unshown_guard_indexes,
             "precedes_unshown_guard": basis.precedes_unshown_guard,
         })
     }));
