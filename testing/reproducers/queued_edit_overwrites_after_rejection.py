@@ -41,4 +41,4 @@ def check(cluster, has_trigger):
     return str(codes)
 
 
-run_reproducer(check, known_failure="was overwritten with")
+run_reproducer(check)

@@ -6,13 +6,13 @@ use muster_device::{Request, Response};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::dispatch::{Command, Dispatcher, Reply, Requester};
-use crate::events::{EventSender, create_event_feed};
+use crate::events::create_event_feed;
 use crate::expiry::ExpiringResult;
 use crate::timing::SharedTiming;
 use crate::{
-    ConnectionStatus, ConnectionTiming, DeviceId, Driver, Error, Events, JsonObject, MutationId,
-    Options, PendingWrite, QueryId, QueryResult, RejectionReport, ResultChange, RowPage,
-    SyncStatus, Verdict,
+    ConnectionStatus, ConnectionTiming, DeliveryLog, DeviceId, Driver, Error, Events, JsonObject,
+    MutationId, Options, PendingWrite, QueryId, QueryResult, RejectionReport, ResultChange,
+    RowPage, SyncStatus, Verdict, WriteBasis,
 };
 
 const UNANSWERED_REQUEST_COUNT_MAX: usize = 1024;
@@ -28,36 +28,58 @@ pub struct Client {
     timing: SharedTiming,
     /// It changes whenever the status of the device or of an attachment may have.
     pub(crate) status_changes: watch::Receiver<()>,
+    deliveries: Arc<DeliveryLog>,
+    /// It replaces that of `deliveries`.
+    fixed_basis: Option<WriteBasis>,
 }
 
 impl Client {
     /// Opens or creates the store. It does not wait for the network.
     pub async fn open(options: Options) -> Result<Client, Error> {
-        Self::start_dispatcher(options, None).await
+        Ok(Self::start_dispatcher(options, false).await?.0)
     }
 
     /// Also returns every event from the opening on, in order.
     pub async fn open_with_events(options: Options) -> Result<(Client, Events), Error> {
-        let (sender, events) = create_event_feed();
-        Ok((Self::start_dispatcher(options, Some(sender)).await?, events))
+        Self::start_dispatcher(options, true).await
     }
 
     async fn start_dispatcher(
         options: Options,
-        events: Option<EventSender>,
-    ) -> Result<Client, Error> {
+        has_events: bool,
+    ) -> Result<(Client, Events), Error> {
         let driver = Driver::open(options).await?;
+        let deliveries = Arc::new(DeliveryLog::new(driver.get_basis()));
+        let (event_sender, events) = create_event_feed(deliveries.clone());
         let (device_id, timing) = (driver.get_device_id(), driver.share_timing());
         let (commands, receiver) = mpsc::unbounded_channel();
         let (status_sender, status_changes) = watch::channel(());
-        tokio::spawn(Dispatcher::new(driver, events, status_sender).run(receiver));
-        Ok(Self {
+        let event_sender = has_events.then_some(event_sender);
+        let dispatcher = Dispatcher::new(driver, event_sender, status_sender, deliveries.clone());
+        tokio::spawn(dispatcher.run(receiver));
+        let client = Self {
             device_id,
             commands,
             permits: Arc::new(Semaphore::new(UNANSWERED_REQUEST_COUNT_MAX)),
             timing,
             status_changes,
-        })
+            deliveries,
+            fixed_basis: None,
+        };
+        Ok((client, events))
+    }
+
+    /// For an SDK in another language, which then marks the results itself as it hands them on.
+    #[doc(hidden)]
+    pub fn attach_wrapper(&self) -> Arc<DeliveryLog> {
+        self.deliveries.attach_wrapper();
+        self.deliveries.clone()
+    }
+
+    /// A clone whose writes have `basis`, which such an SDK has read on its caller's thread.
+    #[doc(hidden)]
+    pub fn with_basis(&self, basis: WriteBasis) -> Client {
+        Client { fixed_basis: Some(basis), ..self.clone() }
     }
 
     pub fn get_device_id(&self) -> DeviceId {
@@ -216,6 +238,9 @@ impl Client {
     }
 
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, Error> {
+        let request =
+            request.with_basis(self.fixed_basis.unwrap_or_else(|| self.deliveries.get_basis()));
+        let is_acknowledgement = matches!(request, Request::AcknowledgeRejection(_));
         let _permit = self.permits.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         let (reply, receiver) = oneshot::channel();
         let preloaded_query = match &request {
@@ -225,7 +250,15 @@ impl Client {
         let requester =
             Requester { reply, commands: self.commands.clone(), preloaded_query, _permit };
         self.commands.send(Command::Run(request, requester)).map_err(|_| Error::Closed)?;
-        receiver.await.map_err(|_| Error::Closed)?
+        let (reply, number) = receiver.await.map_err(|_| Error::Closed)?;
+        let is_shown = matches!(
+            reply,
+            Ok(Reply::Response(Response::Rows(_) | Response::Verdict(Some(Verdict::Rejected(_)))))
+        );
+        if is_shown || is_acknowledgement {
+            self.deliveries.mark_returned(number);
+        }
+        reply
     }
 }
 
@@ -247,14 +280,16 @@ pub struct Subscription {
     results: watch::Receiver<ExpiringResult>,
     returned: Option<Arc<QueryResult>>,
     commands: mpsc::UnboundedSender<Command>,
+    deliveries: Arc<DeliveryLog>,
 }
 
 impl Subscription {
     pub(crate) fn new(
         results: watch::Receiver<ExpiringResult>,
         commands: mpsc::UnboundedSender<Command>,
+        deliveries: Arc<DeliveryLog>,
     ) -> Self {
-        Self { results, returned: None, commands }
+        Self { results, returned: None, commands, deliveries }
     }
 
     fn get_name_and_arguments(&self) -> (String, JsonObject) {
@@ -267,7 +302,15 @@ impl Subscription {
     }
 
     pub fn get_result(&self) -> Arc<QueryResult> {
-        self.results.borrow().get_result()
+        self.get_numbered_result().0
+    }
+
+    /// Also returns the notification of the [`DeliveryLog`] that has brought its rows.
+    #[doc(hidden)]
+    pub fn get_numbered_result(&self) -> (Arc<QueryResult>, u64) {
+        let newest = self.results.borrow();
+        self.deliveries.mark_returned(newest.number);
+        (newest.get_result(), newest.number)
     }
 
     /// The newest result that this method has not returned yet; the first call returns at once.
@@ -286,7 +329,8 @@ impl Subscription {
         mut predicate: impl FnMut(&QueryResult) -> bool,
     ) -> Result<Arc<QueryResult>, Error> {
         loop {
-            let result = self.results.borrow_and_update().get_result();
+            self.results.mark_unchanged();
+            let result = self.get_result();
             if predicate(&result) {
                 return Ok(result);
             }

@@ -1,10 +1,12 @@
 //! The task that owns a client's driver, and routes its outputs to the handles that wait for them.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 
 use muster_device::{Output, Request, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
+use crate::deliveries::{DeliveryLog, has_other_rows};
 use crate::events::EventSender;
 use crate::expiry::ExpiringResult;
 use crate::{Driver, Error, Event, JsonObject, Preload, QueryId, Subscription};
@@ -19,7 +21,8 @@ pub(crate) enum Command {
 }
 
 pub(crate) struct Requester {
-    pub reply: oneshot::Sender<Result<Reply, Error>>,
+    /// It also gets the number of the last notification of the [`DeliveryLog`].
+    pub reply: oneshot::Sender<(Result<Reply, Error>, u64)>,
     pub commands: mpsc::UnboundedSender<Command>,
     /// `Some` if the request starts a preload.
     pub preloaded_query: Option<(String, JsonObject)>,
@@ -42,6 +45,9 @@ pub(crate) struct Dispatcher {
     status_changes: watch::Sender<()>,
     /// The last one that the device has reported.
     confirmation_revision: u64,
+    deliveries: Arc<DeliveryLog>,
+    /// The last notification of `deliveries` that is published.
+    notification_number: u64,
 }
 
 impl Dispatcher {
@@ -49,6 +55,7 @@ impl Dispatcher {
         driver: Driver,
         events: Option<EventSender>,
         status_changes: watch::Sender<()>,
+        deliveries: Arc<DeliveryLog>,
     ) -> Self {
         Self {
             driver,
@@ -57,6 +64,8 @@ impl Dispatcher {
             events,
             status_changes,
             confirmation_revision: 0,
+            deliveries,
+            notification_number: 0,
         }
     }
 
@@ -101,7 +110,12 @@ impl Dispatcher {
     }
 
     fn send_outputs(&mut self) {
-        while let Some(output) = self.driver.poll_output() {
+        let outputs = Vec::from_iter(std::iter::from_fn(|| self.driver.poll_output()));
+        let is_numbered =
+            |output: &&Output| matches!(output, Output::Event(event) if changes_rows(event));
+        let notification_count = outputs.iter().filter(is_numbered).count() as u64;
+        self.deliveries.add_step(self.driver.get_basis(), notification_count);
+        for output in outputs {
             match output {
                 Output::Response(response) => self.send_response(response),
                 Output::Event(event) => self.send_event(event),
@@ -140,39 +154,59 @@ impl Dispatcher {
         else {
             return;
         };
-        // It fails only if the caller was cancelled.
-        let _ = reply.send(response.map(|response| match response {
+        let number = self.notification_number;
+        let response = response.map(|response| match response {
             Response::Subscribed { result, is_shared } => {
                 // A dropped subscription can unsubscribe before its receiver is closed.
                 if !is_shared {
                     self.results.remove(&result.query_id);
                 }
                 let deadline = self.driver.find_result_deadline(result.query_id);
-                let sender = self
-                    .results
-                    .entry(result.query_id)
-                    .or_insert_with(|| watch::Sender::new(ExpiringResult { result, deadline }));
-                Reply::Subscription(Subscription::new(sender.subscribe(), commands))
+                let sender = self.results.entry(result.query_id).or_insert_with(|| {
+                    watch::Sender::new(ExpiringResult { result, deadline, number })
+                });
+                Reply::Subscription(Subscription::new(
+                    sender.subscribe(),
+                    commands,
+                    self.deliveries.clone(),
+                ))
             }
             response => match preloaded_query {
                 Some(query) => Reply::Preload(Preload { query, commands }),
                 None => Reply::Response(response),
             },
-        }));
+        });
+        // It fails only if the caller was cancelled.
+        let _ = reply.send((response, number));
     }
 
     fn send_event(&mut self, event: Event) {
         self.status_changes.send_replace(());
+        let is_numbered = changes_rows(&event);
+        self.notification_number += u64::from(is_numbered);
         if let Event::Notification(changes) = &event {
             for change in changes {
                 if let Some(sender) = self.results.get(&change.result.query_id) {
                     let deadline = self.driver.find_result_deadline(change.result.query_id);
-                    sender.send_replace(ExpiringResult { result: change.result.clone(), deadline });
+                    let number = match has_other_rows(change) {
+                        true => self.notification_number,
+                        false => sender.borrow().number,
+                    };
+                    sender.send_replace(ExpiringResult {
+                        result: change.result.clone(),
+                        deadline,
+                        number,
+                    });
                 }
             }
         }
         if let Some(events) = &self.events {
-            events.send_event(event, |id| self.results.contains_key(id));
+            let number = is_numbered.then_some(self.notification_number);
+            events.send_event(event, number, |id| self.results.contains_key(id));
         }
     }
+}
+
+fn changes_rows(event: &Event) -> bool {
+    matches!(event, Event::Notification(changes) if changes.iter().any(has_other_rows))
 }

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use futures_util::stream::{BoxStream, Peekable, poll_fn};
 use futures_util::{FutureExt, StreamExt};
 use muster_device::encryption::unlock_own_store;
-use muster_device::{Action, Config, ConnectionId, Device, Expiration, Output, Request, Time};
+use muster_device::{
+    Action, Config, ConnectionId, Device, Expiration, Output, Request, Time, WriteBasis,
+};
 use muster_transport::Ticket;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
@@ -39,6 +41,8 @@ pub struct Driver {
     /// The requests that have arrived during `task`.
     queued_requests: VecDeque<Request>,
     outputs: ExpiringOutputs,
+    /// That of the device when it produced the last of `outputs`.
+    basis: WriteBasis,
     clock: Clock,
     network: Arc<Network>,
     /// The connection, or the attempts.
@@ -127,6 +131,7 @@ impl Driver {
         }
         let mut driver = Self {
             device_id: device.get_device_id(),
+            basis: device.get_basis(),
             device: Some(device),
             task: None,
             is_light: faults.is_light(),
@@ -175,6 +180,12 @@ impl Driver {
 
     pub(crate) fn repeat_results(&mut self, ids: &[QueryId]) {
         self.outputs.notify_results(ids, self.clock.start.elapsed());
+    }
+
+    /// The basis of a write of an application that has all outputs so far. A caller whose outputs take time
+    /// to reach the application gives each request an earlier one, with [`Request::with_basis`].
+    pub fn get_basis(&self) -> WriteBasis {
+        self.basis
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -291,7 +302,7 @@ impl Driver {
     }
 
     pub async fn handle_request(&mut self, request: Request) {
-        self.queued_requests.push_back(request);
+        self.queued_requests.push_back(request.with_basis(self.basis));
         self.run_queued_request().await;
     }
 
@@ -362,6 +373,7 @@ impl Driver {
     fn finish_task(&mut self, (mut device, actions, expirations): TaskResult) {
         let now = self.clock.start.elapsed();
         self.outputs.add_outputs(std::iter::from_fn(|| device.poll_output()), expirations, now);
+        self.basis = device.get_basis();
         (self.device, self.task) = (Some(device), None);
         self.perform_actions(actions);
     }

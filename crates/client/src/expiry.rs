@@ -110,6 +110,8 @@ pub(crate) struct ExpiringResult {
     pub result: Arc<QueryResult>,
     /// When `result` stops being `Current`, and its `confirmed_at_ms` from then on.
     pub deadline: Option<(Instant, u64)>,
+    /// The notification of the [`crate::DeliveryLog`] that has brought the rows.
+    pub number: u64,
 }
 
 impl ExpiringResult {
@@ -210,7 +212,7 @@ mod tests {
     fn a_result_that_only_its_reader_saw_expire_is_notified_again() {
         let result = create_result(1);
         let (now, period) = (Instant::now(), Duration::from_secs(3600));
-        let mut shown = ExpiringResult { result, deadline: Some((now, 1)) };
+        let mut shown = ExpiringResult { result, deadline: Some((now, 1)), number: 1 };
         assert_eq!(shown.get_result().status, QueryStatus::Stale { confirmed_at_ms: 1 });
         assert!(!shown.set_deadline(Some((now, 1))));
         assert!(shown.set_deadline(Some((now + period, 2))));

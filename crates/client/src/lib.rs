@@ -4,6 +4,7 @@ mod address_race;
 mod attachments;
 mod client;
 mod connector;
+mod deliveries;
 mod dispatch;
 mod driver;
 mod events;
@@ -19,6 +20,7 @@ pub mod typed;
 pub use attachments::AttachmentDraft;
 pub use client::*;
 pub use connector::*;
+pub use deliveries::DeliveryLog;
 pub use driver::{Driver, Input};
 pub use events::Events;
 #[cfg(feature = "simulator")]
@@ -28,7 +30,7 @@ pub use muster_device::{
     ATTACHMENT_SIZE_MAX, AppliedCheckpoint, AttachmentHash, AttachmentState, AttachmentStatus,
     BlockedWrite, ConnectionStatus, Diff, DownloadProgress, Error, Event, Faults, JsonObject,
     LargeSet, MutationId, PendingWrite, QueryId, QueryResult, QueryStatus, RejectionReport,
-    ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, Verdict,
+    ResultChange, Row, RowPage, Rows, SavedWrite, StorageLimits, SyncStatus, Verdict, WriteBasis,
     check_attachment_size, delete_encrypted_store, delete_store,
 };
 pub use muster_plan::{

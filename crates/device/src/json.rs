@@ -17,7 +17,7 @@ use crate::query::create_query_key;
 use crate::{
     BlockedWrite, ConnectionStatus, Error, Event, JsonObject, MutationId, Output, PendingWrite,
     QueryId, QueryResult, QueryStatus, RejectionReport, Request, Response, Row, SyncStatus,
-    Verdict,
+    Verdict, WriteBasis,
 };
 
 #[derive(Deserialize)]
@@ -83,6 +83,27 @@ enum JsonRequest {
     GetStatus,
 }
 
+/// The members with which a write says what its application had been shown.
+#[derive(Deserialize)]
+struct JsonBasis {
+    /// The text of a [`WriteBasis`].
+    basis: Option<String>,
+    /// That of the result from which the arguments come.
+    watermark: Option<MutationId>,
+}
+
+/// Removes the members of [`JsonBasis`] from `object`.
+fn take_basis(object: &mut JsonObject) -> Result<WriteBasis, Error> {
+    let members = ["basis", "watermark"].into_iter().filter_map(|name| object.remove_entry(name));
+    let JsonBasis { basis, watermark } = serde_json::from_value(members.collect())
+        .map_err(|error| Error::InvalidRequest(error.to_string()))?;
+    let basis = basis.map_or(Ok(WriteBasis::NEWEST), |text| text.parse())?;
+    Ok(WriteBasis {
+        decided_id: basis.decided_id.min(watermark.unwrap_or(MutationId::MAX)),
+        ..basis
+    })
+}
+
 /// Pairs each response with the `id` of its request.
 #[derive(Default)]
 pub struct JsonAdapter {
@@ -118,6 +139,7 @@ impl JsonAdapter {
             self.expect_response(id);
             return Ok(Request::Attachment(command.into()));
         }
+        let basis = take_basis(&mut object).map_err(|error| format_error(&id, &error))?;
         let request = serde_json::from_value(object.into()).map_err(|error| refuse(&id, error))?;
         let change = match &request {
             JsonRequest::Subscribe { query, args, is_preload: false } => {
@@ -144,9 +166,11 @@ impl JsonAdapter {
                 Request::EndPreload { name: query, arguments: args }
             }
             JsonRequest::Mutate { mutation, args } => {
-                Request::Mutate { name: mutation, arguments: args }
+                Request::MutateAt { name: mutation, arguments: args, basis }
             }
-            JsonRequest::RunTransaction { calls } => Request::from_transaction(&calls),
+            JsonRequest::RunTransaction { calls } => {
+                Request::from_transaction(&calls).with_basis(basis)
+            }
             JsonRequest::GetPage { query, args, offset, limit } => {
                 Request::GetPage { name: query, arguments: args, offset, limit }
             }

@@ -2,6 +2,7 @@
 //! its own; builds for wasm. [`Device`] gives the call order for a driver.
 
 mod attachments;
+mod basis;
 mod binding;
 mod config;
 mod definition;
@@ -26,6 +27,7 @@ mod write_log;
 pub use attachments::{
     AttachmentCommand, AttachmentState, AttachmentStatus, check_attachment_size,
 };
+pub use basis::WriteBasis;
 pub use config::*;
 pub use device::*;
 pub use diff::*;

@@ -6,7 +6,7 @@ use muster_plan::{TRANSACTION_NAME, TransactionCall};
 
 use crate::{
     Error, Event, JsonObject, MutationId, PendingWrite, QueryResult, RejectionReport, RowPage,
-    SyncStatus,
+    SyncStatus, WriteBasis,
 };
 
 #[derive(Clone, Debug)]
@@ -33,6 +33,12 @@ pub enum Request {
     Mutate {
         name: String,
         arguments: JsonObject,
+    },
+    /// A `Mutate` that the application has made at `basis`: see [`Self::with_basis`].
+    MutateAt {
+        name: String,
+        arguments: JsonObject,
+        basis: WriteBasis,
     },
     /// Up to `limit` rows of a subscribed query, from row `offset` on.
     GetPage {
@@ -72,6 +78,17 @@ impl Request {
         Self::Mutate {
             name: TRANSACTION_NAME.into(),
             arguments: TransactionCall::format_arguments(calls),
+        }
+    }
+
+    /// Says that the application had been shown nothing newer than `basis` when it made this request.
+    pub fn with_basis(self, basis: WriteBasis) -> Self {
+        match self {
+            Self::Mutate { name, arguments } => Self::MutateAt { name, arguments, basis },
+            Self::MutateAt { name, arguments, basis: own } => {
+                Self::MutateAt { name, arguments, basis: own.merge_with(basis) }
+            }
+            request => request,
         }
     }
 }

@@ -11,8 +11,8 @@ use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
 use std::time::Duration;
 
 use muster_client::{
-    Catalog, Client, Error, Event, Events, Options, QueryResult, ResultChange, Subscription,
-    Transaction,
+    Catalog, Client, DeliveryLog, Error, Event, Events, Options, QueryResult, ResultChange,
+    Subscription, Transaction,
 };
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
@@ -35,6 +35,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 #[derive(uniffi::Object)]
 pub struct CoreClient {
     client: Client,
+    deliveries: Arc<DeliveryLog>,
     activity: watch::Receiver<Activity>,
     /// Weak, so that the receivers fail when the store closes.
     publisher: Weak<watch::Sender<Activity>>,
@@ -93,11 +94,12 @@ pub async fn open_client(
     let options = arguments.into_options()?;
     let opening = RUNTIME.spawn(Client::open_with_events(options));
     let (client, events) = opening.await.map_err(|error| Error::Store(error.to_string()))??;
+    let deliveries = client.attach_wrapper();
     let (sender, activity) = watch::channel(Activity::default());
     let sender = Arc::new(sender);
     let publisher = Arc::downgrade(&sender);
     RUNTIME.spawn(publish_activity(events, sender));
-    Ok(Arc::new(CoreClient { client, activity, publisher }))
+    Ok(Arc::new(CoreClient { client, deliveries, activity, publisher }))
 }
 
 #[uniffi::export]
@@ -159,20 +161,36 @@ impl CoreClient {
         Ok(Arc::new(CorePreload { _preload }))
     }
 
+    /// Call it as the application gets a result with this `notification_number`. `None` stands for all so far.
+    pub fn mark_shown(&self, notification_number: Option<u64>) {
+        self.deliveries.mark_shown(notification_number.unwrap_or(u64::MAX));
+    }
+
+    /// Call it on the thread on which the application makes a write, before any suspension.
+    pub fn get_basis(&self) -> String {
+        self.deliveries.get_basis().to_string()
+    }
+
     pub async fn mutate(
         &self,
         name: String,
         arguments: HashMap<String, CoreValue>,
+        basis: String,
     ) -> Result<u64, CoreError> {
-        Ok(self.client.mutate(&name, encode_arguments(&name, arguments)?).await?)
+        let client = self.client.with_basis(basis.parse()?);
+        Ok(client.mutate(&name, encode_arguments(&name, arguments)?).await?)
     }
 
-    pub async fn run_transaction(&self, calls: Vec<CoreCall>) -> Result<u64, CoreError> {
+    pub async fn run_transaction(
+        &self,
+        calls: Vec<CoreCall>,
+        basis: String,
+    ) -> Result<u64, CoreError> {
         let mut transaction = Transaction::new();
         for CoreCall { name, arguments } in calls {
             transaction.mutate(&name, encode_arguments(&name, arguments)?);
         }
-        Ok(self.client.run_transaction(&transaction).await?)
+        Ok(self.client.with_basis(basis.parse()?).run_transaction(&transaction).await?)
     }
 
     pub async fn wait_for_verdict(&self, mutation_id: u64) -> Result<Verdict, CoreError> {
@@ -195,7 +213,7 @@ impl CoreClient {
         let subscription =
             self.client.subscribe(&name, encode_arguments(&name, arguments)?).await?;
         let page = self.client.get_page(&subscription, offset, limit).await?;
-        Ok(CoreResult::new(&page.result, &page.rows))
+        Ok(CoreResult::new(&page.result, &page.rows, self.deliveries.get_last_number()))
     }
 
     pub async fn get_status(&self) -> Result<SyncStatus, CoreError> {
@@ -286,17 +304,20 @@ pub async fn take_changes(
     subscriptions: Vec<Arc<CoreSubscription>>,
 ) -> Result<Vec<Option<CoreChange>>, CoreError> {
     let take_change = |subscription: &Arc<CoreSubscription>| {
-        let result = subscription.subscription.get_result();
+        let (result, number) = subscription.subscription.get_numbered_result();
         let previous = subscription
             .taken
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
             .replace(result.clone());
         (previous.as_ref().is_none_or(|previous| !previous.is_same(&result)))
-            .then_some(ResultChange { result, previous })
+            .then_some((ResultChange { result, previous }, number))
     };
     // The runtime's only thread replaces the results of one notification without yielding.
     let task = RUNTIME.spawn(async move { Vec::from_iter(subscriptions.iter().map(take_change)) });
     let changes = task.await.map_err(|_| Error::Closed)?;
-    Ok(changes.into_iter().map(|change| change.map(CoreChange::from)).collect())
+    Ok(changes
+        .into_iter()
+        .map(|change| change.map(|(change, number)| CoreChange::new(change, number)))
+        .collect())
 }

@@ -133,6 +133,7 @@ async fn run_driver(
             [
                 ("storeId".into(), hex::encode(device.get_device_id().0).into()),
                 ("status".into(), format_device_status(device).into()),
+                ("basis".into(), device.get_basis().to_string().into()),
                 ("confirmations".into(), json!(device.list_confirmation_times())),
             ]
         }));

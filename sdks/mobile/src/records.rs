@@ -54,10 +54,16 @@ pub struct CoreResult {
     columns: Vec<String>,
     type_families: Vec<String>,
     rows: Vec<CoreRow>,
+    /// For `mark_shown`.
+    notification_number: u64,
 }
 
 impl CoreResult {
-    pub(crate) fn new(result: &client::QueryResult, rows: &[Arc<client::Row>]) -> Self {
+    pub(crate) fn new(
+        result: &client::QueryResult,
+        rows: &[Arc<client::Row>],
+        notification_number: u64,
+    ) -> Self {
         let convert_row = |row: &Arc<client::Row>| CoreRow {
             key: row.get_key().to_vec(),
             is_pending: row.has_pending_writes(),
@@ -88,6 +94,7 @@ impl CoreResult {
             columns: result.columns.iter().map(|(name, _)| name.to_string()).collect(),
             type_families: result.columns.iter().map(|(_, item)| item.get_family_name()).collect(),
             rows: rows.iter().map(convert_row).collect(),
+            notification_number,
         }
     }
 }
@@ -103,8 +110,8 @@ pub struct CoreChange {
     inserted_indexes: Vec<i32>,
 }
 
-impl From<client::ResultChange> for CoreChange {
-    fn from(change: client::ResultChange) -> Self {
+impl CoreChange {
+    pub(crate) fn new(change: client::ResultChange, notification_number: u64) -> Self {
         let client::Diff { mut removed, mut added, changed } = change.compute_diff();
         removed.extend(changed.iter().map(|(previous_index, _)| previous_index));
         added.extend(changed.iter().map(|(_, index)| index));
@@ -113,7 +120,7 @@ impl From<client::ResultChange> for CoreChange {
         let rows = Vec::from_iter(added.iter().map(|index| change.result.rows[*index].clone()));
         let convert = |indexes: Vec<usize>| indexes.into_iter().map(|index| index as i32).collect();
         Self {
-            result: CoreResult::new(&change.result, &rows),
+            result: CoreResult::new(&change.result, &rows, notification_number),
             removed_indexes: convert(removed),
             inserted_indexes: convert(added),
         }

@@ -334,7 +334,7 @@ export class Client {
     mutation: Mutation<Arguments>,
     values: NoInfer<Arguments>,
   ): Promise<SavedWrite> {
-    return this.saveWrite(mutation.name, encodeArguments(values));
+    return this.saveWrite(mutation.name, encodeArguments(values), this.state.basis);
   }
 
   /**
@@ -342,8 +342,9 @@ export class Client {
    * together. If `addCalls` throws, nothing is saved.
    */
   async runTransaction(addCalls: (transaction: Transaction) => unknown): Promise<SavedWrite> {
-    const args = collectCalls(addCalls);
-    const saveCalls = (calls: JsonObject) => this.saveWrite(TRANSACTION_NAME, calls);
+    let basis: SharedState['basis'];
+    const args = collectCalls(addCalls, () => (basis ??= this.state.basis));
+    const saveCalls = (calls: JsonObject) => this.saveWrite(TRANSACTION_NAME, calls, basis);
     return args instanceof Promise ? this.trackCall(args.then(saveCalls)) : saveCalls(args);
   }
 
@@ -583,9 +584,13 @@ export class Client {
     return promise;
   }
 
-  private async saveWrite(mutation: string, args: JsonObject): Promise<SavedWrite> {
+  private async saveWrite(
+    mutation: string,
+    args: JsonObject,
+    basis: SharedState['basis'],
+  ): Promise<SavedWrite> {
     const [response, isDurable] = await Promise.all([
-      this.call({ op: 'mutate', mutation, args }),
+      this.call({ op: 'mutate', mutation, args, basis }),
       this.durability.checkPersistence(),
     ]);
     return { mutationId: response.mutation_id as number, isDurable };

@@ -39,7 +39,12 @@ export interface QueryTarget {
 /** The requests of the device's JSON adapter. */
 export type Operation =
   | ({ readonly op: 'subscribe' | 'unsubscribe' } & QueryTarget)
-  | { readonly op: 'mutate'; readonly mutation: string; readonly args: JsonObject }
+  | {
+      readonly op: 'mutate';
+      readonly mutation: string;
+      readonly args: JsonObject;
+      readonly basis: SharedState['basis'];
+    }
   | ({ readonly op: 'get_page'; readonly offset: number; readonly limit: number } & QueryTarget)
   | ({ readonly op: 'get_row'; readonly key: Json } & QueryTarget)
   | { readonly op: 'get_status' | 'get_pending_writes' | 'sign_out' }
@@ -119,6 +124,8 @@ export type Confirmations = readonly (readonly [queryId: number, confirmedAtMs: 
 export interface SharedState {
   /** A store that replaces an evicted one has another id. */
   readonly storeId: string;
+  /** Names the state of the device that a tab has been shown. Each of its writes hands it back. */
+  readonly basis?: string | undefined;
   readonly confirmations: Confirmations;
   readonly settings: Settings;
   readonly status: StoreStatus;

@@ -29,9 +29,11 @@ export function listCalls(write: {
 /**
  * The encoded arguments of the transaction that `addCalls` describes. They are a promise only if
  * `addCalls` returns one, so that a write otherwise keeps its order among those of `mutate`.
+ * `onCall` runs at each call.
  */
 export function collectCalls(
   addCalls: (transaction: Transaction) => unknown,
+  onCall: () => void,
 ): JsonObject | Promise<JsonObject> {
   const calls: TransactionCall[] = [];
   let isOpen = true;
@@ -41,6 +43,7 @@ export function collectCalls(
       throw new MusterError({ code: 'invalid_request', message });
     }
     calls.push({ mutation: name, args: encodeArguments(values) });
+    onCall();
   };
   let result: unknown;
   try {

@@ -172,8 +172,9 @@ async fn check_batch(replay: &mut Replay, batch: &Batch, report: &mut CheckRepor
 /// Why the server may reject `write` without running it.
 fn find_refusal(write: &Write) -> Option<String> {
     let code = write.rejection_code.as_deref()?;
-    let is_refused =
-        write.rests_on.get().is_some() || (write.has_outdated_claims && code == "claims_changed");
+    let is_refused = write.rests_on.get().is_some()
+        || (write.follows_unshown_rejection.get() == Some(&true) && code == "dependency_rejected")
+        || (write.has_outdated_claims && code == "claims_changed");
     is_refused.then(|| code.to_owned())
 }
 

@@ -1,6 +1,7 @@
 //! `muster device`.
 
 mod files;
+mod input;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -8,14 +9,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use muster_client::{Catalog, Driver, EncryptionKey, Options};
-use muster_device::Output;
 use muster_device::json::{JsonAdapter, format_error};
+use muster_device::{Output, WriteBasis};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use self::files::FileCopy;
+use self::input::InputLines;
 use crate::signals::listen_for_termination;
 
 /// Run one device, driven by JSON lines on standard input, until that input ends.
@@ -61,9 +62,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let context = format!("cannot open the store {}", arguments.store.display());
     let mut driver = Driver::open(create_options(arguments)?).await.context(context)?;
     let mut adapter = JsonAdapter::default();
-    let mut lines = BufReader::new(tokio::io::stdin()).split(b'\n');
+    let (basis_sender, printed_basis) = watch::channel(driver.get_basis());
+    let mut lines = InputLines::start(printed_basis);
     let mut has_input = true;
-    let printer = Printer::start();
+    let mut printer = Printer::start(basis_sender);
     let mut refusal = None;
     // No line is read during a copy, so the responses keep their order.
     let (mut copy, mut is_copy_waiting) = (None::<FileCopy>, false);
@@ -82,7 +84,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         tokio::select! {
             biased;
-            result = printer.print_lines(output_lines) => result?,
+            result = printer.print_lines(output_lines, driver.get_basis()) => result?,
             () = &mut termination => break true,
         }
         if !has_input && adapter.get_unanswered_count() == 0 {
@@ -100,12 +102,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 }
                 Err(error) => refusal = copy.take().map(|item| format_error(&item.id, &error)),
             },
-            line = lines.next_segment(), if accepts_request => match line? {
+            line = lines.read_line(), if accepts_request => match line? {
                 None => has_input = false,
-                Some(line) if line.trim_ascii().is_empty() => {}
-                Some(line) => match FileCopy::parse(&line).ok_or_else(|| adapter.parse_request(&line)) {
+                Some((line, _)) if line.trim_ascii().is_empty() => {}
+                Some((line, basis)) => match FileCopy::parse(&line).ok_or_else(|| adapter.parse_request(&line)) {
                     Ok(started) => copy = Some(started),
-                    Err(Ok(request)) => driver.handle_request(request).await,
+                    Err(Ok(request)) => driver.handle_request(request.with_basis(basis)).await,
                     Err(Err(line)) => refusal = Some(line),
                 },
             },
@@ -161,7 +163,9 @@ fn create_options(arguments: Arguments) -> anyhow::Result<Options> {
 /// Writes to standard output on its own thread. A device that waited for a slow reader would let its
 /// results become stale, and would then print each of them again.
 struct Printer {
-    sender: mpsc::Sender<String>,
+    sender: mpsc::Sender<(String, WriteBasis)>,
+    /// The last one that `sender` has got.
+    basis: WriteBasis,
     result: oneshot::Receiver<std::io::Result<()>>,
 }
 
@@ -169,21 +173,37 @@ impl Printer {
     /// The device waits if the reader is this many calls of `print_lines` behind.
     const QUEUE_LENGTH: usize = 16;
 
-    fn start() -> Self {
-        let (sender, mut receiver) = mpsc::channel::<String>(Self::QUEUE_LENGTH);
+    /// `printed_basis` changes before the lines are written, so that a write which answers them has it.
+    fn start(printed_basis: watch::Sender<WriteBasis>) -> Self {
+        let basis = *printed_basis.borrow();
+        let (sender, mut receiver) = mpsc::channel::<(String, WriteBasis)>(Self::QUEUE_LENGTH);
         let (result_sender, result) = oneshot::channel();
         std::thread::spawn(move || {
             let mut texts = std::iter::from_fn(|| receiver.blocking_recv());
-            result_sender
-                .send(texts.try_for_each(|text| std::io::stdout().write_all(text.as_bytes())))
+            result_sender.send(texts.try_for_each(|(text, basis)| {
+                printed_basis.send_replace(basis);
+                std::io::stdout().write_all(text.as_bytes())
+            }))
         });
-        Self { sender, result }
+        Self { sender, basis, result }
     }
 
-    async fn print_lines(&self, lines: Vec<serde_json::Value>) -> anyhow::Result<()> {
+    async fn print_lines(
+        &mut self,
+        lines: Vec<serde_json::Value>,
+        basis: WriteBasis,
+    ) -> anyhow::Result<()> {
         let text: String = lines.iter().map(|line| muster_plan::format_json(line) + "\n").collect();
         if !text.is_empty() {
-            self.sender.send(text).await.ok().context("cannot write to standard output")?;
+            self.sender
+                .send((text, basis))
+                .await
+                .ok()
+                .context("cannot write to standard output")?;
+            self.basis = basis;
+        } else if basis != self.basis && self.sender.capacity() == Self::QUEUE_LENGTH {
+            // A basis without lines takes no room from a slow reader's, and the next call repeats it.
+            self.basis = self.sender.try_send((text, basis)).map_or(self.basis, |()| basis);
         }
         Ok(())
     }

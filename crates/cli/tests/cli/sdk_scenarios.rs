@@ -35,6 +35,34 @@ async fn shared_scenarios_pass() {
     }
 }
 
+#[tokio::test]
+async fn edit_rests_on_the_last_result_that_the_application_has_read() {
+    let cluster = start_cluster();
+    cluster.run_sql(0, "INSERT INTO items (id, owner_id, title) VALUES (1, 1, 'seed')").unwrap();
+    let client = Client::open(create_options(&cluster, 1)).await.unwrap();
+    let mut items = client.subscribe("items", serde_json::json!({})).await.unwrap();
+    let rename_item = async |result: &QueryResult, title: &str| {
+        let counter = result.format_row(&result.rows[0])["counter"].clone();
+        let arguments = serde_json::json!({"id": 1, "title": title, "counter": counter});
+        client.mutate("rename_item", arguments).await.unwrap()
+    };
+    let result = items.wait_until(|result| result.status == QueryStatus::Current).await.unwrap();
+    client.set_online(false).await.unwrap();
+    rename_item(&result, "first").await;
+    let predicted = items.get_result();
+    cluster.run_sql(0, "UPDATE items SET title = 'office', counter = 1").unwrap();
+    client.set_online(true).await.unwrap();
+    client.wait_for_sync().await.unwrap();
+
+    rename_item(&predicted, "second").await;
+    client.wait_for_sync().await.unwrap();
+    let expected = ["rename_item:no_row", "rename_item:dependency_rejected"];
+    assert_eq!(list_rejections(&client).await, Json::from(expected));
+    let mutation_id = rename_item(&items.get_result(), "third").await;
+    assert_eq!(client.wait_for_verdict(mutation_id).await, Ok(Verdict::Applied));
+    client.close().await;
+}
+
 async fn run_scenario(cluster: &DevelopmentCluster, scenario: &Json) {
     let options = create_options(cluster, scenario["owner_id"].as_u64().unwrap());
     let (mut client, mut events) = Client::open_with_events(options.clone()).await.unwrap();

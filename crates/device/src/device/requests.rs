@@ -9,7 +9,7 @@ use super::Device;
 use super::writes::has_unknown_mutation;
 use crate::error::ReceiveError;
 use crate::queries::Queries;
-use crate::{Error, Output, Request, Response, SyncStatus, Time};
+use crate::{Error, Output, Request, Response, SyncStatus, Time, WriteBasis};
 
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond this count the requests stop waiting.
@@ -37,7 +37,7 @@ impl Device {
     /// names a definition that a catalog on its way may have.
     pub fn handle_request(&mut self, request: Request, now: Time) {
         self.set_time(now);
-        self.waiting_requests.push_back(request);
+        self.waiting_requests.push_back(request.with_basis(self.get_basis()));
         self.run_waiting_requests();
     }
 
@@ -48,7 +48,7 @@ impl Device {
             return self.handle_request(request, now);
         }
         self.set_time(now);
-        self.waiting_requests.push_back(request);
+        self.waiting_requests.push_back(request.with_basis(self.get_basis()));
         self.run_next_request();
         self.writes.queue.prepares_log |= self.has_unfinished_request();
     }
@@ -78,7 +78,7 @@ impl Device {
         }
         let Some(request) = self.waiting_requests.pop_front() else { return false };
         let is_subscribe = matches!(request, Request::Subscribe { .. });
-        let is_write = matches!(request, Request::Mutate { .. });
+        let is_write = matches!(request, Request::MutateAt { .. });
         let last_id = self.writes.get_last_id();
         let mut response = self.run_request(request);
         if let Err(error @ Error::Store(_)) = &response
@@ -113,7 +113,7 @@ impl Device {
                 !catalog.is_some_and(|catalog| catalog.has_query(name))
                     && !self.link.dialer.has_every_node_failed()
             }
-            Request::Mutate { name, arguments } => {
+            Request::MutateAt { name, arguments, .. } => {
                 catalog.is_none_or(|catalog| has_unknown_mutation(catalog, name, arguments))
             }
             Request::Attachment(crate::AttachmentCommand::Add { .. }) => {
@@ -132,8 +132,11 @@ impl Device {
                 return self
                     .update_queries(|queries, log| queries.subscribe_query(log, &name, arguments));
             }
-            Request::Mutate { name, arguments } => {
-                return self.save_write(&name, arguments).map(Response::Saved);
+            Request::Mutate { .. } => {
+                return self.run_request(request.with_basis(self.get_basis()));
+            }
+            Request::MutateAt { name, arguments, basis } => {
+                return self.save_write(&name, arguments, basis).map(Response::Saved);
             }
             Request::GetPage { name, arguments, offset, limit } => {
                 return self.update_queries(|queries, log| {
@@ -184,6 +187,16 @@ impl Device {
             }
         }
         Ok(Response::Done)
+    }
+
+    /// The basis of a write of an application that has all outputs so far.
+    pub fn get_basis(&self) -> WriteBasis {
+        WriteBasis {
+            decided_id: self.writes.get_verdicts().decided_id,
+            ordinal: self.queries.get_ordinal(),
+            oldest_position: (self.queries.find_oldest_position())
+                .unwrap_or(WriteBasis::NEWEST.oldest_position),
+        }
     }
 
     /// Unlike a request, this never waits for the catalog.

@@ -10,7 +10,8 @@ use muster_protocol::{StreamCursor, check_decoded_size};
 
 use super::Device;
 use crate::queries::Queries;
-use crate::{Error, Event, JsonObject, MUTATION_SIZE_MAX, MutationId, SavedWrite};
+use crate::store::ShownState;
+use crate::{Error, Event, JsonObject, MUTATION_SIZE_MAX, MutationId, SavedWrite, WriteBasis};
 
 impl Device {
     pub(super) fn undo_write(&mut self, id: MutationId) -> Result<(), Error> {
@@ -25,6 +26,7 @@ impl Device {
         &mut self,
         name: &str,
         arguments: JsonObject,
+        basis: WriteBasis,
     ) -> Result<MutationId, Error> {
         self.require_signed_in()?;
         let catalog = self.queries.get_catalog().ok_or(Error::NoCatalog)?;
@@ -49,9 +51,16 @@ impl Device {
         let mut images = prepare_write(self, true)?;
         self.queries.is_starting = false;
         let position = self.queries.find_shown_position(&mutation);
-        let oldest_lsn =
-            position.map_or(u64::MAX, |position| self.queries.find_oldest_lsn(position));
-        let shown = (self.queries.get_ordinal(), position, oldest_lsn);
+        let position = position.unwrap_or(self.writes.get_received_position());
+        let current = self.get_basis();
+        let basis = basis.merge_with(current);
+        let shown = ShownState {
+            ordinal: current.ordinal,
+            position,
+            oldest_lsn: basis.get_oldest_lsn(position),
+            decided_id: basis.decided_id,
+            has_unshown_images: basis.is_behind(current),
+        };
         // A store that has a write must know its subject.
         self.flush_access()?;
         self.update_queries(Queries::restore_reserve);

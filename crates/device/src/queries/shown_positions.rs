@@ -98,15 +98,13 @@ impl Queries {
         older.max_by_key(|item| (item.epoch, item.lsn)).or(newest)
     }
 
-    /// The LSN of the oldest open or lately closed result, which is at most that of `shown`. It is 0 if
-    /// that result has an earlier epoch. An application can compute a version from any of them.
-    pub fn find_oldest_lsn(&self, shown: Position) -> u64 {
+    /// The epoch and the LSN of the oldest open or lately closed result. An application can compute a version from any of them.
+    pub fn find_oldest_position(&self) -> Option<(u64, u64)> {
         let shown_queries = self.by_id.values().filter(|query| query.shown.is_some());
         let positions = (self.iter_shown_results().map(|(_, position)| position))
             .chain(shown_queries.filter_map(|query| self.find_complete_position(query)))
             .chain(self.iter_closed_results().filter_map(|(.., position)| *position));
-        let lsns = positions.filter(|position| position.epoch <= shown.epoch);
-        lsns.map(|lsn| if lsn.epoch == shown.epoch { lsn.lsn } else { 0 }).fold(shown.lsn, u64::min)
+        positions.map(|position| (position.epoch, position.lsn)).min()
     }
 
     fn iter_closed_results(&self) -> impl Iterator<Item = &ClosedResult> {

@@ -123,6 +123,8 @@ pub(crate) struct StoredMutation {
     pub is_damaged: bool,
     /// No verdict up to this mutation has changed since the images were taken.
     pub base_id: MutationId,
+    /// The application had the verdicts up to this mutation.
+    pub shown_decided_id: MutationId,
 }
 
 impl Queue {
@@ -230,13 +232,15 @@ impl Queue {
     }
 
     /// Returns after the fsync, or false at `size_max`. `parameters` is the encoding of `mutation.parameters`.
+    /// The mutation rests on `rejected_ids`.
     pub fn save_mutation(
         &mut self,
         mutation: &Mutation,
         parameters: &[u8],
         images: &MutationImages,
         cursor: StreamCursor,
-        ShownState { ordinal, position, oldest_lsn }: ShownState,
+        ShownState { ordinal, position, oldest_lsn, decided_id, .. }: ShownState,
+        rejected_ids: &[MutationId],
     ) -> Result<bool, Error> {
         let Mutation { id, plan, .. } = mutation;
         let transaction = self.connection.transaction()?;
@@ -270,8 +274,12 @@ impl Queue {
                 position.epoch.cast_signed(),
                 position.lsn.cast_signed(),
                 oldest_lsn.cast_signed(),
-                images.get_decided_id() + 1,
+                decided_id + 1,
             ))?;
+        for rejected_id in rejected_ids {
+            transaction
+                .execute("REPLACE INTO rejected_dependencies VALUES (?, ?)", (id, rejected_id))?;
+        }
         // The root pages of the copies are a fixed cost, which a small `size_max` could not cover.
         let sql = "SELECT max(page_count - freelist_count - ?, 0) * page_size
                    FROM pragma_page_count, pragma_freelist_count, pragma_page_size";
@@ -422,7 +430,8 @@ pub(super) fn read_mutations(
     ids: RangeInclusive<MutationId>,
 ) -> Result<Vec<StoredMutation>, Error> {
     let mut statement = connection.prepare_cached(
-            "SELECT id, plan_id, parameters, parameters_checksum, images, images_checksum, is_rejected, base_id
+            "SELECT id, plan_id, parameters, parameters_checksum, images, images_checksum, is_rejected, base_id,
+                    coalesce(first_undecided_id - 1, base_id)
              FROM mutations WHERE id BETWEEN ? AND ? ORDER BY id",
         )?;
     let mutations = statement.query_and_then(ids.into_inner(), |row| {
@@ -441,7 +450,15 @@ pub(super) fn read_mutations(
             .unwrap_or_else(|| MutationImages::create_empty(base_id));
         let mutation = Mutation { id, plan, parameters };
         let is_conflict_free = row.get::<_, i64>(6)? == i64::from(super::verdicts::CONFLICT_FREE);
-        Ok(StoredMutation { mutation, images, is_rejected, is_conflict_free, is_damaged, base_id })
+        Ok(StoredMutation {
+            mutation,
+            images,
+            is_rejected,
+            is_conflict_free,
+            is_damaged,
+            base_id,
+            shown_decided_id: row.get(8)?,
+        })
     })?;
     mutations.collect()
 }

@@ -26,6 +26,10 @@ pub(crate) struct ShownState {
     pub position: Position,
     /// The lowest LSN of that epoch from which the arguments may come, or 0 if they may be older.
     pub oldest_lsn: u64,
+    /// The application had the verdicts up to this mutation.
+    pub decided_id: MutationId,
+    /// The mutation's images may be newer than the rows that the application had.
+    pub has_unshown_images: bool,
 }
 
 /// A version before 0.3.0 made the mutation after it had stored a checkpoint.
@@ -68,6 +72,12 @@ impl Queue {
             Ok((id, first_id, Position { epoch: epoch.cast_unsigned(), lsn: lsn.cast_unsigned() }))
         })?;
         Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    /// The first rejected mutation after `decided_id`.
+    pub fn find_rejected_id(&self, decided_id: MutationId) -> Result<Option<MutationId>, Error> {
+        let sql = "SELECT min(id) FROM mutations WHERE id > ? AND is_rejected";
+        Ok(self.connection.prepare_cached(sql)?.query_row([decided_id], |row| row.get(0))?)
     }
 
     /// For each run of `ids` with one epoch, its first id and its highest position.

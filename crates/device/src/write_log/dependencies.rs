@@ -61,9 +61,15 @@ struct RowWriters {
 }
 
 impl Dependencies {
-    /// Mutations are added in order. One does not rest on those whose rejection the device had when
-    /// it was made.
-    pub fn add_mutation(&mut self, mutation: &Mutation, images: &MutationImages) {
+    /// Mutations are added in order. One does not rest on the rejected ones up to `decided_id`.
+    /// `has_unshown_images` says that the application may not have had the rows of `images`.
+    pub fn add_mutation(
+        &mut self,
+        mutation: &Mutation,
+        images: &MutationImages,
+        decided_id: MutationId,
+        has_unshown_images: bool,
+    ) {
         let Mutation { id, plan, .. } = mutation;
         let create_outlines = || {
             plan.statements
@@ -78,13 +84,14 @@ impl Dependencies {
         };
         let calls = (plan.statements.iter().zip(outlines.iter()))
             .map(|(statement, outline)| Call { mutation, statement, outline, images });
-        if calls.clone().any(|call| call.has_unshown_guard()) {
+        let shown_images = if has_unshown_images { &MutationImages::default() } else { images };
+        if calls.clone().any(|call| Call { images: shown_images, ..call }.has_unshown_guard()) {
             self.unshown_guard_ids.insert(*id);
         }
         let mut earlier_ids = Vec::new();
-        calls.clone().for_each(|call| self.add_reader(&call, &mut earlier_ids));
+        calls.clone().for_each(|call| self.add_reader(&call, decided_id, &mut earlier_ids));
         earlier_ids.retain(|earlier_id| {
-            *earlier_id > images.get_decided_id() || !self.rejected_ids.contains(earlier_id)
+            *earlier_id > decided_id || !self.rejected_ids.contains(earlier_id)
         });
         earlier_ids.sort_unstable();
         earlier_ids.dedup();
@@ -112,8 +119,13 @@ impl Dependencies {
     }
 
     /// Adds the writers of the columns that the guard of `call` compares to `earlier_ids`.
-    fn add_reader(&mut self, call: &Call, earlier_ids: &mut Vec<MutationId>) {
-        let (id, decided_id) = (call.mutation.id, call.images.get_decided_id());
+    fn add_reader(
+        &mut self,
+        call: &Call,
+        decided_id: MutationId,
+        earlier_ids: &mut Vec<MutationId>,
+    ) {
+        let id = call.mutation.id;
         let tables = Vec::from_iter(self.tables.iter().map(|table| &table.table));
         let mut reads = Vec::new();
         let relations = call.outline.relations.iter().enumerate();

@@ -110,24 +110,55 @@ impl WriteLog {
         mutation: &Mutation,
         parameters: &[u8],
         images: &MutationImages,
-        (ordinal, position, oldest_lsn): (u64, Option<Position>, u64),
+        mut shown: ShownState,
     ) -> Result<Option<StreamCursor>, Error> {
-        let position = position.unwrap_or(self.received_position);
-        let mut oldest_lsn = oldest_lsn.min(position.lsn);
+        shown.decided_id = shown.decided_id.min(images.get_decided_id());
         // An undecided write hides the versions of its rows that have arrived since its own basis.
-        let previous_ids = (mutation.id - 1).max(images.get_decided_id() + 1)..=mutation.id - 1;
+        let previous_ids = (mutation.id - 1).max(shown.decided_id + 1)..=mutation.id - 1;
         for (.., previous) in self.queue.load_bases(previous_ids)? {
-            oldest_lsn =
-                oldest_lsn.min(if previous.epoch == position.epoch { previous.lsn } else { 0 });
+            let lsn = if previous.epoch == shown.position.epoch { previous.lsn } else { 0 };
+            shown.oldest_lsn = shown.oldest_lsn.min(lsn);
         }
-        let shown = ShownState { ordinal, position, oldest_lsn };
+        let rejected_ids = self.list_unshown_rejections(mutation, images, shown)?;
         let cursor = self.streams.get_cursor(mutation.id);
-        let is_saved = self.queue.save_mutation(mutation, parameters, images, cursor, shown)?;
+        let is_saved =
+            self.queue.save_mutation(mutation, parameters, images, cursor, shown, &rejected_ids)?;
         Ok(is_saved.then(|| {
             self.streams.append_mutation();
-            self.dependencies.add_mutation(mutation, images);
+            self.dependencies.add_mutation(
+                mutation,
+                images,
+                images.get_decided_id(),
+                shown.has_unshown_images,
+            );
+            for rejected_id in rejected_ids {
+                self.dependencies.add_rejected_dependency(mutation.id, rejected_id);
+            }
             cursor
         }))
+    }
+
+    /// The mutations on which a new one rests, and whose rejections were stored while its request was on its way.
+    fn list_unshown_rejections(
+        &mut self,
+        mutation: &Mutation,
+        images: &MutationImages,
+        shown: ShownState,
+    ) -> Result<Vec<MutationId>, Error> {
+        if shown.decided_id == images.get_decided_id() {
+            return Ok(Vec::new());
+        }
+        let Some(first_id) = self.queue.find_rejected_id(shown.decided_id)? else {
+            return Ok(Vec::new());
+        };
+        let mut dependencies = self.derive_dependencies(first_id)?;
+        dependencies.add_mutation(mutation, images, shown.decided_id, true);
+        Ok(dependencies.iter_open(mutation.id, MutationId::MAX).collect())
+    }
+
+    /// The position of a write that is made without a stored query.
+    pub fn get_received_position(&self) -> Position {
+        self.received_position
     }
 
     /// The events since the last call.
@@ -137,23 +168,36 @@ impl WriteLog {
 
     /// Derives the dependencies of the mutations that the database has not decided.
     fn load_dependencies(&mut self) -> Result<(), Error> {
-        let (verified_id, last_id) = (self.verdicts.verified_id, self.get_last_id());
-        let mut dependencies = Dependencies::default();
+        let verified_id = self.verdicts.verified_id;
         let start = self.queue.get_log_start(verified_id)?.max(self.queue.get_expired_id()?);
-        for first_id in (start + 1..=last_id).step_by(LOAD_COUNT_MAX as usize) {
-            for stored in self.queue.load_mutations(first_id..=first_id + LOAD_COUNT_MAX - 1)? {
-                if stored.is_rejected {
-                    dependencies.add_rejection(stored.mutation.id);
-                }
-                dependencies.add_mutation(&stored.mutation, &stored.images);
-            }
-        }
+        let mut dependencies = self.derive_dependencies(start + 1)?;
         for (id, rejected_id) in self.queue.load_rejected_dependencies(verified_id)? {
             dependencies.add_rejected_dependency(id, rejected_id);
         }
         self.dependencies = dependencies;
         self.undone_ids = self.queue.load_undone_ids(verified_id)?;
         Ok(())
+    }
+
+    /// The dependencies among the stored mutations from `start_id` on.
+    fn derive_dependencies(&mut self, start_id: MutationId) -> Result<Dependencies, Error> {
+        let mut dependencies = Dependencies::default();
+        for first_id in (start_id..=self.get_last_id()).step_by(LOAD_COUNT_MAX as usize) {
+            for stored in self.queue.load_mutations(first_id..=first_id + LOAD_COUNT_MAX - 1)? {
+                if stored.is_rejected {
+                    dependencies.add_rejection(stored.mutation.id);
+                }
+                let decided_id = stored.images.get_decided_id();
+                let has_unshown_images = stored.shown_decided_id < decided_id;
+                dependencies.add_mutation(
+                    &stored.mutation,
+                    &stored.images,
+                    decided_id,
+                    has_unshown_images,
+                );
+            }
+        }
+        Ok(dependencies)
     }
 }
 

@@ -175,6 +175,31 @@ fn dependency_on_a_rejected_write_outlasts_signing_out_and_is_not_made_afterward
 }
 
 #[test]
+fn write_rests_on_a_rejection_that_was_stored_while_its_request_was_on_its_way() {
+    let mut script = open_script();
+    make_writes(&mut script, "edit, edit 2");
+    let mut basis = String::new();
+    script.run(|device, _| basis = device.get_basis().to_string());
+    script.connect();
+    let rejections = vec![script.create_rejection(0, 1)];
+    script.receive(ServerMessage::Checkpoint(Checkpoint {
+        rejections,
+        ..script.create_checkpoint(&[2])
+    }));
+    for row in [1, 2] {
+        let arguments = json!({"id": format!("00000000-0000-0000-0000-00000000000{row}"), "n": 2});
+        let arguments = arguments.as_object().unwrap().clone();
+        let request = Request::Mutate { name: "edit".into(), arguments };
+        script.request(request.with_basis(basis.parse().unwrap())).unwrap();
+    }
+    assert_eq!(list_dependencies(&script.take_pushes()), [(3, 1)]);
+
+    script.request(Request::SignOut).unwrap();
+    script.reopen(&[]);
+    assert_eq!(list_dependencies(&filter_pushes(script.connect())), [(3, 1)]);
+}
+
+#[test]
 fn long_backlog_of_guards_with_an_alternative_depends_on_its_only_rejected_write() {
     const WRITE_COUNT: u64 = 300;
     for signs_out in [false, true] {

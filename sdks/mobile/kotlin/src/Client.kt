@@ -2,13 +2,13 @@ package muster
 
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.NonCancellable
+import kotlinx.coroutines.channels.consumeEach
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.currentCoroutineContext
 import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.catch
 import kotlinx.coroutines.flow.distinctUntilChanged
-import kotlinx.coroutines.flow.emitAll
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.flow.map
 import kotlinx.coroutines.isActive
@@ -111,7 +111,10 @@ class Client private constructor(internal val core: CoreClient) {
                 coroutineScope {
                     // The events end before the last results, which are no longer current.
                     launch { collector.publishResults(activity.catch { close(); throw it }) }
-                    emitAll(collector.results)
+                    collector.results.consumeEach { (result, notificationNumber) ->
+                        core.markShown(notificationNumber)
+                        emit(result)
+                    }
                 }
             }
         }
@@ -121,16 +124,16 @@ class Client private constructor(internal val core: CoreClient) {
     suspend fun preloadQuery(query: Query<*>): AutoCloseable = callCore { core.preloadQuery(query.name, query.arguments) }
 
     /** Returns the write's id once it is durable on the device. A cancelled call may still save it. */
-    suspend fun mutate(mutation: Mutation): ULong = callCore { core.mutate(mutation.name, mutation.arguments) }
+    suspend fun mutate(mutation: Mutation): ULong = callCore { core.mutate(mutation.name, mutation.arguments, core.getBasis()) }
 
     /** Like [mutate], for one write whose `mutations` are shown, applied and rejected together. */
     suspend fun runTransaction(mutations: List<Mutation>): ULong =
-        callCore { core.runTransaction(mutations.map { CoreCall(it.name, it.arguments) }) }
+        callCore { core.runTransaction(mutations.map { CoreCall(it.name, it.arguments) }, core.getBasis()) }
 
     /** Returns once the write has its verdict. It waits for a network, also while the client is set offline. */
     suspend fun waitForVerdict(mutationId: ULong): Verdict = when (val verdict = callCore { core.waitForVerdict(mutationId) }) {
         is CoreVerdict.Applied -> Verdict.Applied
-        is CoreVerdict.Rejected -> Verdict.Rejected(verdict.code, verdict.reason)
+        is CoreVerdict.Rejected -> Verdict.Rejected(verdict.code, verdict.reason).also { core.markShown(null) }
         is CoreVerdict.Undone -> Verdict.Undone
     }
 
@@ -139,7 +142,9 @@ class Client private constructor(internal val core: CoreClient) {
 
     suspend fun <R> getPage(query: Query<R>, offset: Long, limit: Int): QueryResult<R> {
         require(offset >= 0 && limit >= 0) { "offset $offset and limit $limit must not be negative" }
-        return convertResult(query, callCore { core.getPage(query.name, query.arguments, offset.toULong(), limit.toULong()) })
+        val page = callCore { core.getPage(query.name, query.arguments, offset.toULong(), limit.toULong()) }
+        core.markShown(page.notificationNumber)
+        return convertResult(query, page)
     }
 
     private val activity: Flow<Activity> = flow {
@@ -175,7 +180,7 @@ class Client private constructor(internal val core: CoreClient) {
      */
     suspend fun waitForSync() = callCore { core.waitForSync() }
 
-    suspend fun acknowledgeRejection(mutationId: ULong) = callCore { core.acknowledgeRejection(mutationId) }
+    suspend fun acknowledgeRejection(mutationId: ULong) = callCore { core.acknowledgeRejection(mutationId) }.also { core.markShown(null) }
 
     /** Asks the server to reject a pending write. It is still applied if an earlier push has reached the database. */
     suspend fun discardWrite(mutationId: ULong) = callCore { core.discardWrite(mutationId) }

@@ -31,6 +31,7 @@ fun main(arguments: Array<String>) = runBlocking {
     runTest("a cancelled opening releases the store") { testCancelledOpening(cluster) }
     runTest("only the current key opens an encrypted store") { testEncryption(cluster) }
     runTest("a loading query has the live rows of the previous one") { testPreviousRows(cluster) }
+    runTest("an edit rests on the result that its collector has") { testEditOfOldResult(cluster) }
     runTest("errors have codes") { testErrors(cluster) }
 }
 
@@ -231,6 +232,27 @@ private suspend fun testEncryption(cluster: Cluster) {
     assertEquals("wrong_encryption_key", getErrorCode { openStore(secondKey) })
     openStore(secondKey, firstKey).close()
     assertEquals("store_has_writes", getErrorCode { Client.deleteStore(path, encryptionKey = secondKey) })
+}
+
+private suspend fun testEditOfOldResult(cluster: Cluster) = coroutineScope {
+    cluster.runSql("INSERT INTO items (id, owner_id, title) VALUES (9401, 94, 'seed')")
+    val client = cluster.openClient(94)
+    val results = client.subscribe(Queries.Items()).stateIn(this)
+    suspend fun renameItem(title: String) =
+        client.mutate(Mutations.RenameItem(id = 9401, title = title, counter = results.value.rows.single().counter.getOrNull()!!))
+    results.first { it.status == Current }
+    client.setOnline(false)
+    renameItem("first")
+    results.first { it.rows.single().source_row.isPending }
+    cluster.runSql("UPDATE items SET title = 'office', counter = 1 WHERE id = 9401")
+    // The collector's thread is busy while the device reads the rejection.
+    kotlin.concurrent.thread { runBlocking { client.setOnline(true); client.rejections.first { it.isNotEmpty() } } }.join()
+    val verdict = client.waitForVerdict(renameItem("second"))
+    assertEquals("dependency_rejected", (verdict as? Verdict.Rejected)?.code)
+    results.first { it.rows.single().title.getOrNull() == "office" }
+    assertEquals(Verdict.Applied, client.waitForVerdict(renameItem("third")))
+    coroutineContext.cancelChildren()
+    client.close()
 }
 
 private suspend fun testErrors(cluster: Cluster) {

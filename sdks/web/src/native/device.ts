@@ -18,6 +18,7 @@ interface Header {
   readonly error?: ErrorFields;
   readonly id?: number;
   readonly storeId?: string;
+  readonly basis?: string;
   readonly status?: object | null;
   readonly confirmations?: Confirmations;
   readonly bytes?: string | undefined;
@@ -85,6 +86,7 @@ export class NativeDevice implements HubDevice {
 
   getStatus = () => JSON.stringify(this.header.status);
   getStoreId = () => this.header.storeId!;
+  getBasis = () => this.header.basis!;
   getConfirmations = () => JSON.stringify(this.header.confirmations);
 
   // The module has its own timer, and frees disk space itself.

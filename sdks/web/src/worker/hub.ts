@@ -55,6 +55,7 @@ export type HubDevice = Pick<
   | 'takeBytes'
   | 'getStatus'
   | 'getStoreId'
+  | 'getBasis'
   | 'getConfirmations'
   | 'getDeadline'
   | 'handleTimeout'
@@ -213,6 +214,8 @@ export class Hub {
     this.takeOutputs();
     this.updateStatus(0);
     this.updateConfirmations();
+    const basis = this.device.getBasis();
+    if (basis !== this.state.basis) this.updateState({ basis });
     const { outputs, changedState: state } = this;
     if (outputs.length > 0 || Object.keys(state).length > 0) {
       [this.outputs, this.changedState] = [[], {}];

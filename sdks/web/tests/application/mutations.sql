@@ -30,3 +30,6 @@ SELECT id, :auth_owner_id, title, 0 FROM unnest(:ids::bigint[], :titles::text[])
 SELECT 1 FROM items WHERE id = :id AND owner_id = :auth_owner_id;
 -- else reject: counter_is_zero
 UPDATE items SET counter = counter - 1 WHERE id = :id AND owner_id = :auth_owner_id AND counter > 0;
+
+-- name: rename_item
+UPDATE items SET title = :title, counter = counter + 1 WHERE id = :id AND owner_id = :auth_owner_id AND counter = :counter;

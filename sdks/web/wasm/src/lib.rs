@@ -164,6 +164,12 @@ impl WasmDevice {
         hex::encode(self.device.get_device_id().0)
     }
 
+    /// The `basis` of a write of an application that has all outputs so far.
+    #[wasm_bindgen(js_name = getBasis)]
+    pub fn get_basis(&self) -> String {
+        self.device.get_basis().to_string()
+    }
+
     /// JSON: the id and the confirmation time of each query that is `current`.
     #[wasm_bindgen(js_name = getConfirmations)]
     pub fn get_confirmations(&mut self) -> String {

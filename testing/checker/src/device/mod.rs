@@ -67,6 +67,10 @@ struct Store {
     reported_ids: HashSet<LocalId>,
     /// The last write whose verdict is stored.
     decided_id: LocalId,
+    /// `decided_id` at the last notification.
+    notified_id: LocalId,
+    /// `notified_id` when the application last made a write.
+    attempt_notified_id: LocalId,
     /// The newest position of any checkpoint.
     newest_position: Position,
     checkpoint_count: u64,
@@ -210,7 +214,9 @@ impl Reader<'_> {
                 held.into_iter().for_each(|id| self.check_hold(id, watermark));
                 self.handle_checkpoint(position, watermark, subscriptions);
             }
+            Event::WriteAttempt { .. } => self.store.attempt_notified_id = self.store.notified_id,
             Event::Notification(results) => {
+                self.store.notified_id = self.store.decided_id;
                 let ids = Vec::from_iter(results.iter().map(|result| result.subscription));
                 self.output.report.results_shown += ids.len() as u64;
                 results.into_iter().try_for_each(|result| self.store_result(result))?;
@@ -265,6 +271,10 @@ impl Reader<'_> {
         if let Some(earlier) = rejected.find(|earlier| write.reads_value_of(earlier)) {
             write.rests_on.get_or_init(|| earlier.local_id);
         }
+        let mut unshown = self.store.get_writes_after(self.store.attempt_notified_id).iter();
+        write.follows_unshown_rejection.get_or_init(|| {
+            unshown.any(|earlier| earlier.is_rejected() && write.reads_value_of(earlier))
+        });
         let snapshots = self.subscriptions.values().filter_map(|s| s.snapshot.as_ref());
         let results = Vec::from_iter(snapshots.clone().filter(|s| s.rows.is_some()).cloned());
         let mut positions = BTreeSet::new();

@@ -31,6 +31,8 @@ pub(crate) struct Write {
     /// The write whose value its guard compares with an argument, if that write was pending when
     /// this one was made and was then rejected.
     pub rests_on: OnceLock<LocalId>,
+    /// It compares such a value, and no result had reflected that rejection when the application made it.
+    pub follows_unshown_rejection: OnceLock<bool>,
     pub context: OnceLock<WriteContext>,
 }
 
@@ -204,6 +206,7 @@ fn create_write(
         decided_state: push.map_or(State::MAX, |index| shard.streams.pushes[index].state),
         rejection_code: stream.and_then(|stream| stream.rejections.get(&sequence).cloned()),
         rests_on: OnceLock::new(),
+        follows_unshown_rejection: OnceLock::new(),
         context: OnceLock::new(),
     }))
 }

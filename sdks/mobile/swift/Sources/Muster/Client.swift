@@ -41,17 +41,35 @@ public final class Client: Sendable {
     @MainActor public func observe<Definition: Query>(
         _ query: Definition, _ listener: @escaping @MainActor (QueryResult<Definition.Row>) -> Void
     ) async throws {
+        try await observeNumbered(query) { result, notificationNumber in
+            self.core.markShown(notificationNumber: notificationNumber)
+            listener(result)
+        }
+    }
+
+    @MainActor private func observeNumbered<Definition: Query>(
+        _ query: Definition, _ listener: @escaping @MainActor (QueryResult<Definition.Row>, UInt64) -> Void
+    ) async throws {
         let subscription = try await waitForCore { try await self.core.subscribe(name: query.call.name, arguments: query.call.arguments) }
         var result = QueryResult<Definition.Row>()
         try await publisher.listen(to: subscription) { change in
             result.apply(change)
-            listener(result)
+            listener(result, change.result.notificationNumber)
         }
     }
 
     /// The results of ``observe(_:_:)``, of which a slow consumer gets the newest. Two streams do not change together.
     public func subscribe<Definition: Query>(_ query: Definition) -> AsyncThrowingStream<QueryResult<Definition.Row>, Error> {
-        createStream { results in try await self.observe(query) { results.yield($0) } }
+        let results: AsyncThrowingStream<(QueryResult<Definition.Row>, UInt64), Error> = createStream { results in
+            try await self.observeNumbered(query) { results.yield(($0, $1)) }
+        }
+        // A result counts as shown when the consumer takes it.
+        return AsyncThrowingStream {
+            var iterator = results.makeAsyncIterator()
+            guard let (result, notificationNumber) = try await iterator.next() else { return nil }
+            self.core.markShown(notificationNumber: notificationNumber)
+            return result
+        }
     }
 
     /// Keeps the query up to date, without converting its rows, until the returned object is released.
@@ -60,19 +78,24 @@ public final class Client: Sendable {
     }
 
     /// Returns the write's id once it is durable on the device. Cancellation does not stop it.
-    @discardableResult public func mutate(_ mutation: some Mutation) async throws -> UInt64 {
-        try await callCore { try await core.mutate(name: mutation.call.name, arguments: mutation.call.arguments) }
+    /// It starts on the caller's actor, so that no newer result reaches that in between.
+    @discardableResult public func mutate(_ mutation: some Mutation, isolation: isolated (any Actor)? = #isolation) async throws -> UInt64 {
+        let basis = core.getBasis()
+        return try await callCore { try await core.mutate(name: mutation.call.name, arguments: mutation.call.arguments, basis: basis) }
     }
 
-    /// Like ``mutate(_:)``, for one write whose `mutations` are shown, applied and rejected together.
-    @discardableResult public func runTransaction(_ mutations: [any Mutation]) async throws -> UInt64 {
+    /// Like ``mutate(_:isolation:)``, for one write whose `mutations` are shown, applied and rejected together.
+    @discardableResult public func runTransaction(_ mutations: [any Mutation], isolation: isolated (any Actor)? = #isolation) async throws -> UInt64 {
+        let basis = core.getBasis()
         let calls = mutations.map { CoreCall(name: $0.call.name, arguments: $0.call.arguments) }
-        return try await callCore { try await core.runTransaction(calls: calls) }
+        return try await callCore { try await core.runTransaction(calls: calls, basis: basis) }
     }
 
     /// Returns once the write has its verdict. It waits for a network until it is cancelled.
     public func waitForVerdict(_ mutationId: UInt64) async throws -> Verdict {
-        try await waitForCore { try await self.core.waitForVerdict(mutationId: mutationId) }
+        let verdict = try await waitForCore { try await self.core.waitForVerdict(mutationId: mutationId) }
+        if case .rejected = verdict { core.markShown(notificationNumber: nil) }
+        return verdict
     }
 
     /// Takes a write back at once. It fails with `cannot_undo` if that may have been sent, or a later write is not undone.
@@ -81,7 +104,9 @@ public final class Client: Sendable {
     }
 
     public func getPage<Definition: Query>(_ query: Definition, offset: UInt64, limit: UInt64) async throws -> QueryResult<Definition.Row> {
-        QueryResult(try await callCore { try await core.getPage(name: query.call.name, arguments: query.call.arguments, offset: offset, limit: limit) })
+        let page = try await callCore { try await core.getPage(name: query.call.name, arguments: query.call.arguments, offset: offset, limit: limit) }
+        core.markShown(notificationNumber: page.notificationNumber)
+        return QueryResult(page)
     }
 
     public var status: AsyncThrowingStream<SyncStatus, Error> { watchValue(isPolled: true) { _ in try await self.core.getStatus() } }
@@ -103,6 +128,7 @@ public final class Client: Sendable {
 
     public func acknowledgeRejection(_ mutationId: UInt64) async throws {
         try await callCore { try await core.acknowledgeRejection(mutationId: mutationId) }
+        core.markShown(notificationNumber: nil)
     }
 
     /// Asks the server to reject a pending write. It is still applied if an earlier push has reached the database.

@@ -15,6 +15,7 @@ import Muster
         try await runTest("a large set reports its download and is read in pages") { try await testLargeSet(cluster) }
         try await runTest("a wait ends when its task is cancelled or its client closes") { try await testCancellation(cluster) }
         try await runTest("only the current key opens an encrypted store") { try await testEncryption(cluster) }
+        try await runTest("an edit rests on the result that its consumer has taken") { try await testEditOfOldResult(cluster) }
     }
 
     static func runTest(_ name: String, _ test: () async throws -> Void) async throws {
@@ -131,4 +132,24 @@ import Muster
     try assertEqual("wrong_encryption_key", try await getErrorCode { _ = try await cluster.openClient(4, key: secondKey) })
     try await Client(storeURL: url, urls: cluster.urls, token: nil, encryptionKey: secondKey, previousEncryptionKey: firstKey).close()
     try assertEqual("store_has_writes", try await getErrorCode { try await Client.deleteStore(at: url, encryptionKey: secondKey) })
+}
+
+@MainActor private func testEditOfOldResult(_ cluster: Cluster) async throws {
+    try cluster.runSql("INSERT INTO items (id, owner_id, title) VALUES (9401, 94, 'seed')")
+    let client = try await cluster.openClient(94)
+    let results = client.subscribe(Queries.Items())
+    try await waitUntil(results) { $0.status == .current }
+    try await client.setOnline(false)
+    try await client.mutate(Mutations.RenameItem(title: "first", id: 9401, counter: 0))
+    try await waitUntil(results) { $0.rows[0].counter == .known(1) }
+    try cluster.runSql("UPDATE items SET title = 'office', counter = 1 WHERE id = 9401")
+    try await client.setOnline(true)
+    try await waitUntil(client.rejections) { !$0.isEmpty }
+    try await client.mutate(Mutations.RenameItem(title: "second", id: 9401, counter: 1))
+    try await client.waitForSync()
+    try assertEqual(["no_row", "dependency_rejected"], try await waitUntil(client.rejections) { _ in true }.map(\.code))
+    try await waitUntil(results) { $0.rows[0].title == .known("office") }
+    let mutationId = try await client.mutate(Mutations.RenameItem(title: "third", id: 9401, counter: 1))
+    try assertEqual(.applied, try await client.waitForVerdict(mutationId))
+    await client.close()
 }
