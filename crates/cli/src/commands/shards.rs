@@ -50,7 +50,7 @@ enum Action {
     },
     /// Stop the writes of the key's devices. They keep working offline.
     Fence { key: String },
-    /// Serve the key on a shard, and move its devices' write streams and rejections there, but no rows.
+    /// Serve the key on a shard, and move its devices' write streams and rejections there. It copies attachments, but no rows.
     Assign { key: String, shard: usize },
 }
 

@@ -9,6 +9,7 @@ use tokio_postgres::error::SqlState;
 use super::moves::release_moved_key;
 use super::{FENCE_PREFIX, GENERATION_SQL, Shards};
 use crate::ServerError;
+use crate::attachments::copy_named_files;
 
 const TAKEOVER_CONCURRENCY: usize = 16;
 const NEW_ID_SQL: &str = "UPDATE muster.database_ids SET is_own = false; \
@@ -297,7 +298,7 @@ pub(super) async fn insert_key(
 }
 
 /// Makes `urls[shard_index]` serve `key`, and moves the write streams and rejections of the key's
-/// devices there. Another shard that has the key must be fenced. Repeating the call is safe.
+/// devices there. It copies the files that the rows there name. Another shard that has the key must be fenced. Repeating the call is safe.
 pub async fn assign_shard_key(
     urls: &[String],
     key: &str,
@@ -325,6 +326,9 @@ pub async fn assign_shard_key(
     let has_other_owner = own_entries.is_empty() && !other_entries.is_empty();
     release_moved_key(&clients, target, key, has_other_owner).await?;
     prepare_target(&clients, target, key).await?;
+    for other in &other_entries {
+        copy_named_files(&clients[other.shard_index], target, |_| {}).await?;
+    }
     if !own_entries.is_empty() {
         // The shard may be restored. Only its earlier generation lets a takeover find the writes that its rows lack.
         target

@@ -104,6 +104,9 @@ pub(super) struct Sequence {
     pub end: i64,
     /// The column's default, unless the column is a number with the sequence's value.
     pub expression: Option<String>,
+    /// No column names the sequence, and this one names none.
+    #[serde(default)]
+    pub is_possible_source: bool,
 }
 
 #[derive(Clone)]

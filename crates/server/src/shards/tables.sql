@@ -68,7 +68,16 @@ SELECT jsonb_build_object(
         JOIN pg_attribute ON (attrelid, attnum) = (own.oid, column_number) JOIN pg_type ON pg_type.oid = atttypid
         LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
         WHERE (typcategory = 'N' OR adbin IS NOT NULL)
-          AND EXISTS (SELECT FROM muster.list_unique_indexes(own.oid) AS numbers WHERE attnum = ANY (numbers))))
+          AND EXISTS (SELECT FROM muster.list_unique_indexes(own.oid) AS numbers WHERE attnum = ANY (numbers))
+        -- A function or a trigger can fill a unique integer column from a sequence that no default names.
+        UNION ALL SELECT jsonb_build_object(
+            'name', (pg_identify_object('pg_class'::regclass, seqrelid, 0)).identity, 'column', quote_ident(attname),
+            'is_ascending', seqincrement > 0, 'start', seqstart, 'end', CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END, 'is_possible_source', true)
+        FROM pg_sequence JOIN pg_class AS c ON c.oid = seqrelid, pg_attribute AS key
+        WHERE relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace AND has_sequence_privilege(seqrelid, 'SELECT')
+          AND attrelid = own.oid AND ARRAY[attnum] IN (SELECT muster.list_unique_indexes(own.oid))
+          AND muster.get_integer_limit(key) IS NOT NULL AND NOT muster.is_reference(key)
+          AND NOT EXISTS (SELECT FROM sequence_uses WHERE sequence_id = seqrelid OR (table_id, column_number) = (attrelid, attnum))))
 FROM relations AS own
 WHERE own.oid = root_id AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_class'::regclass, own.oid, 'e'))
 ORDER BY name

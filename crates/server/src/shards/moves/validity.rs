@@ -16,15 +16,17 @@ fn format_unissued_bounds(sequence: &Sequence) -> [String; 2] {
 }
 
 /// The condition that the target's `sequence` can give its column the value of the row `own`. If the default computes with
-/// the sequence, the row can have any value that the same default has issued on the source.
+/// the sequence, the row can have any value that the same default has issued on the source. A possible source of
+/// the column counts only for a value that it has issued there.
 async fn format_collision(
     source: &Client,
     source_table: &Table,
     sequence: &Sequence,
 ) -> Result<String, ServerError> {
     let [low, high] = format_unissued_bounds(sequence);
-    if sequence.expression.is_none() {
-        return Ok(format!("own.{} BETWEEN {low} AND {high}", sequence.column));
+    let is_unissued = format!("own.{} BETWEEN {low} AND {high}", sequence.column);
+    if sequence.expression.is_none() && !sequence.is_possible_source {
+        return Ok(is_unissued);
     }
     let Some(Sequence { name, start, .. }) = source_table.sequences.iter().find(|other| {
         (&other.name, &other.column, &other.expression)
@@ -38,6 +40,9 @@ async fn format_collision(
     Ok(row.map_or("false".to_owned(), |row| {
         let last_value: i64 = row.get(0);
         let (first, last) = (last_value.min(*start), last_value.max(*start));
+        if sequence.is_possible_source {
+            return format!("own.{} BETWEEN {first} AND {last} AND {is_unissued}", sequence.column);
+        }
         format!("num_nulls(own.{}) = 0 AND {first} <= {high} AND {last} >= {low}", sequence.column)
     }))
 }
