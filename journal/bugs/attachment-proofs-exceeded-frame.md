@@ -8,7 +8,7 @@
 
 **Fix.** A frame has at most 1 MB of repeated queries. The node keeps each query once, and tries all for a hash without its own.
 
-**Cost.** A node of 0.4.0 rejects the writes whose proofs were omitted, so nodes are upgraded first. More than 8 MB of distinct queries
-in one backlog still exceed the frame.
+**Cost.** A node of 0.4.0 rejects the writes whose proofs were omitted, so nodes are upgraded first. [Distinct queries](distinct-proofs-exceeded-frame.md)
+needed another fix.
 
 **Test.** `attachment_proofs_exceed_frame.py`.

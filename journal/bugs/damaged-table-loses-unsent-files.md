@@ -1,10 +1,21 @@
-# Open: damage to a table of the attachments loses the unsent files
+# Damage to a table of the attachments lost the unsent files
 
 **Found by** a model's review of the journal and the manual.
 
-**Cause.** `STORE-attachments` has no second copy of its tables.
+**How it showed.** One zeroed sector in the root of a table of `STORE-attachments` kept every unsent photo from being uploaded.
 
-**Fix.** None was built. The table of files follows from the chunks' digests and the writes' records, but SQLite cannot drop a damaged table, a
-browser has no spare file to copy into, and damage to the chunks' own tree would remain.
+**Cause.** SQLite reaches a row only through its b-tree, and the file has no second copy.
 
-**Test.** `damaged_table_loses_unsent_attachment.py` is expected to fail.
+**Fix.** A native opening checks the tables of files and uses, and counts the chunks of each unsent file. After damage it reads the records of
+every page by itself, and copies them to a new database, which replaces the old one by a rename. A file whose row is lost gets its state from an index,
+and its hash from its chunks. A lost use gets its key from an index, and its proof from the file.
+
+| Considered | Why not |
+|---|---|
+| Creating the table again, as the queue does | With `auto_vacuum`, SQLite cannot move a page whose parent is damaged, so later deletions fail. Unreachable chunks would outlast an erasure. |
+| Rebuilding the damaged page from the pointer map | It needs a case per kind of page, and none for the schema. |
+
+**Cost.** Each opening reads both small tables and one page per eight unsent chunks. A salvage drops the downloaded files, and needs room for the
+others. The files whose chunks begin in a damaged page are `damaged`. A browser and Node.js have no spare file, and salvage nothing.
+
+**Test.** `damaged_table_loses_unsent_attachment.py`. In its first run, a damaged index hid chunks without an error, which is why the opening counts them.

@@ -91,6 +91,16 @@ def pinned_file_is_erased_after_its_write(cluster, has_trigger):
 
 
 def damaged_cache_is_usable_after_its_erasure(cluster, has_trigger):
+    # The root of `files` follows the schema and the pointer map.
+    check_damaged_cache(cluster, has_trigger, 2)
+
+
+def damaged_chunks_of_cache_are_erased(cluster, has_trigger):
+    """The opening does not read the chunks of cached files, so only the erasure finds this damage."""
+    check_damaged_cache(cluster, has_trigger, 5)
+
+
+def check_damaged_cache(cluster, has_trigger, page_index):
     start_application(cluster)
     device = cluster.open_device("my_photos", token=cluster.create_token(1, extra_claims=["--claim", "sid=1"]))
     file_hash, content = add_photo(device, 1, 100_000)
@@ -99,8 +109,7 @@ def damaged_cache_is_usable_after_its_erasure(cluster, has_trigger):
     path = device.store_path.with_name(f"{device.store_path.name}-attachments")
     if has_trigger:
         with open(path, "r+b") as file:
-            # The root of `files` follows the schema and the pointer map.
-            file.seek(2 * 16384)
+            file.seek(page_index * 16384)
             file.write(bytes(4096))
     device.token = cluster.create_token(1, extra_claims=["--claim", "sid=2"])
     device.start()
@@ -114,4 +123,5 @@ def damaged_cache_is_usable_after_its_erasure(cluster, has_trigger):
 
 
 run_cases(new_large_set_evicts_cached_files, growing_list_evicts_cached_files_before_a_shown_set, pinned_file_is_erased_after_its_write,
+          damaged_chunks_of_cache_are_erased,
           damaged_cache_is_usable_after_its_erasure)

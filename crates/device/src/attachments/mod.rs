@@ -84,11 +84,11 @@ impl Attachments {
         limits: StorageLimits,
         last_id: MutationId,
     ) -> Result<Self, Error> {
-        let path = append_suffix(store_path, ATTACHMENTS_SUFFIX);
-        let (store, error) = match AttachmentStore::open_existing(&path) {
-            Err(error @ Error::StoreCorrupt(_)) => (None, Some(format!("attachments: {error}"))),
-            result => (result?, None),
+        let (store, damage) = match AttachmentStore::open_salvaged(store_path) {
+            Err(error @ Error::StoreCorrupt(_)) => (None, Some(error)),
+            result => result?,
         };
+        let error = damage.map(|error| format!("attachments: {error}"));
         let store =
             store.map(|store| store.with_reserve(open_reserve(store_path, limits.reserved_size)));
         if let Some(store) = &store {

@@ -1,10 +1,13 @@
 //! The writes that name files: their proofs, and what their verdicts mean for the files.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
 use muster_plan::{AttachmentHash, NamedAttachment};
 use muster_protocol::{AttachmentProof, QueryReference};
 
 use super::Attachments;
-use crate::store::{FileState, Queue, UseState};
+use crate::store::{AttachmentStore, FileState, Queue, UseState};
 use crate::{Error, MutationId};
 
 pub(crate) type Uses = Vec<(AttachmentHash, Vec<AttachmentProof>)>;
@@ -54,9 +57,24 @@ impl Attachments {
         first_id: MutationId,
         last_id: MutationId,
     ) -> Result<Vec<AttachmentProof>, Error> {
-        match self.store.as_ref().map(|store| store.load_proofs(first_id, last_id)) {
+        self.read_proofs(|store| store.load_proofs(first_id, last_id))
+    }
+
+    /// The encoded size of the proofs of each write that has any.
+    pub fn measure_proofs(
+        &self,
+        ids: RangeInclusive<MutationId>,
+    ) -> Result<BTreeMap<MutationId, usize>, Error> {
+        self.read_proofs(|store| store.measure_proofs(ids))
+    }
+
+    fn read_proofs<T: Default>(
+        &self,
+        read: impl FnOnce(&AttachmentStore) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        match self.store.as_ref().map(read) {
             // The write is then rejected and reported, and does not block the later ones.
-            None | Some(Err(Error::StoreCorrupt(_))) => Ok(Vec::new()),
+            None | Some(Err(Error::StoreCorrupt(_))) => Ok(T::default()),
             Some(result) => result,
         }
     }

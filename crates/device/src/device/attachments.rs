@@ -1,7 +1,7 @@
 //! Connects the attachments with the application's requests, the write log, the queries and the link.
 
 use muster_overlay::Mutation;
-use muster_protocol::{AttachmentProof, AttachmentRequest, ClientMessage};
+use muster_protocol::{AttachmentProof, AttachmentRequest, ClientMessage, append_item};
 
 use super::Device;
 use crate::attachments::ORPHAN_RETENTION;
@@ -12,6 +12,8 @@ use crate::{AttachmentCommand, Error, Event, Output, Response};
 const NAMED_COUNT_MAX: usize = 1000;
 /// Beyond it, the proofs of one frame repeat no query. A node tries each query for every hash.
 const REPEATED_ARGUMENTS_SIZE_MAX: usize = 1 << 20;
+/// The proofs of one write must fit into a node's frame, beside those of a full push window.
+const WRITE_PROOFS_SIZE_MAX: usize = 4 << 20;
 
 /// Each hash of a list has a copy of the query's arguments, and all copies can exceed a frame.
 fn remove_repeated_queries(proofs: &mut Vec<AttachmentProof>) {
@@ -109,7 +111,17 @@ impl Device {
                     .create_proofs(named, || queries.find_attachment_queries(hash, &mut sources))?,
             ))
         });
-        let uses = uses.collect::<Result<_, Error>>()?;
+        let uses = uses.collect::<Result<Vec<_>, Error>>()?;
+        let mut proofs = Vec::from_iter(uses.iter().flat_map(|(_, proofs)| proofs.clone()));
+        remove_repeated_queries(&mut proofs);
+        let mut bytes = Vec::new();
+        append_item(&proofs, &mut bytes);
+        if bytes.len() > WRITE_PROOFS_SIZE_MAX {
+            let (name, size) = (&plan.name, bytes.len());
+            return Err(Error::LimitExceeded(format!(
+                "the queries that return the attachments of {name} have {size} bytes of arguments, more than {WRITE_PROOFS_SIZE_MAX}"
+            )));
+        }
         self.repeat_while_full(
             |device| device.attachments.save_uses(*id, &uses),
             Queries::free_write_space,

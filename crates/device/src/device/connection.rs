@@ -256,7 +256,8 @@ impl Device {
         } else if !subscriptions.is_empty() {
             messages.push(ClientMessage::Subscribe(subscriptions));
         }
-        let result = self.writes.create_pushes(&mut messages, self.now.monotonic);
+        let measure_proofs = |ids| self.attachments.measure_proofs(ids);
+        let result = self.writes.create_pushes(&mut messages, measure_proofs, self.now.monotonic);
         if let Err(error) = result.and_then(|()| self.add_attachment_messages(&mut messages)) {
             self.fail_link(error.to_string(), Duration::ZERO);
             self.publish_changes();

@@ -3,7 +3,11 @@
 //! On a full disk, even a deletion needs space for the WAL. So each change that adds neither a chunk
 //! nor a proof borrows the reserve, and those that add one wait until the reserve is restored.
 
+mod salvage;
+
 use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use bytes::Bytes;
@@ -499,6 +503,14 @@ impl AttachmentStore {
         let sql = "SELECT proofs FROM uses WHERE mutation_id BETWEEN ? AND ?";
         let rows = self.query_rows::<(Vec<u8>,)>(sql, [first_id, last_id])?;
         Ok(rows.iter().flat_map(|(bytes,)| decode_proofs(bytes)).collect())
+    }
+
+    pub fn measure_proofs(
+        &self,
+        ids: RangeInclusive<MutationId>,
+    ) -> Result<BTreeMap<MutationId, usize>, Error> {
+        let sql = "SELECT mutation_id, sum(length(proofs)) FROM uses WHERE mutation_id BETWEEN ? AND ? GROUP BY 1";
+        Ok(BTreeMap::from_iter(self.query_rows(sql, ids.into_inner())?))
     }
 
     /// The writes whose state may have changed, now that those up to `verified_id` have their verdicts.

@@ -10,6 +10,8 @@ use crate::Error;
 use crate::token::read_claims;
 
 pub(crate) const ATTACHMENTS_SUFFIX: &str = "-attachments";
+/// The database that is to replace a damaged one of attachments.
+pub(super) const SALVAGE_SUFFIX: &str = "-salvage";
 pub(crate) const CONFIRMED_SUFFIX: &str = "-confirmed";
 pub(crate) const RESERVE_SUFFIX: &str = "-reserve";
 const TICKET_SUFFIX: &str = "-ticket";
@@ -83,13 +85,21 @@ pub fn delete_encrypted_store(
         opened => drop(opened),
     }
     // The queue is the last database, so that an interrupted deletion leaves no rows without an owner.
-    [TICKET_SUFFIX, RESERVE_SUFFIX, CONFIRMED_SUFFIX, ATTACHMENTS_SUFFIX, "", KEY_SUFFIX]
-        .into_iter()
-        .try_for_each(|database| delete_database(store_path, database))
+    [
+        TICKET_SUFFIX,
+        RESERVE_SUFFIX,
+        CONFIRMED_SUFFIX,
+        SALVAGE_SUFFIX,
+        ATTACHMENTS_SUFFIX,
+        "",
+        KEY_SUFFIX,
+    ]
+    .into_iter()
+    .try_for_each(|database| delete_database(store_path, database))
 }
 
 /// Deletes the file with the suffix `database`, and its logs.
-fn delete_database(store_path: &Path, database: &str) -> Result<(), Error> {
+pub(super) fn delete_database(store_path: &Path, database: &str) -> Result<(), Error> {
     for suffix in ["-journal", "-wal", ""] {
         let path = append_suffix(store_path, &format!("{database}{suffix}"));
         if let Err(error) = std::fs::remove_file(&path)
@@ -99,6 +109,24 @@ fn delete_database(store_path: &Path, database: &str) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// Renames the closed database with the suffix `replacement`, and returns after the fsync of its directory.
+pub(super) fn replace_database(
+    store_path: &Path,
+    database: &str,
+    replacement: &str,
+) -> Result<(), Error> {
+    let path = append_suffix(store_path, database);
+    std::fs::rename(append_suffix(store_path, replacement), &path)
+        .and_then(|()| {
+            if cfg!(unix) {
+                std::fs::File::open(path.with_file_name("."))?.sync_all()
+            } else {
+                Ok(())
+            }
+        })
+        .map_err(|error| Error::Store(format!("cannot replace {}: {error}", path.display())))
 }
 
 /// Like [`ConfirmedStore::open`], but replaces a file that stays unreadable while `queue` can be read,

@@ -18,6 +18,7 @@ mod manifests;
 mod parity;
 mod queue;
 mod raw_file;
+mod raw_records;
 mod reported_writes;
 mod reserve;
 mod retained;

@@ -1,6 +1,7 @@
 //! The write log's part in one connection: pushes, their replies, and the checkpoints' sequences.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use muster_plan::{DefinitionId, Value, encode_row};
@@ -17,7 +18,7 @@ use crate::store::Verdicts;
 use crate::{Error, MutationId};
 
 const PUSH_MUTATION_COUNT_MAX: u64 = 500;
-/// A push ends with the mutation that takes its arguments or its dependencies past this many bytes.
+/// A push ends with the mutation that takes its arguments, or its dependencies and proofs, past this many bytes.
 const PUSH_SIZE_MAX: usize = 256 << 10;
 
 /// A discard omits larger arguments, which exceed the size of an index key.
@@ -25,6 +26,8 @@ const DISCARDED_VALUE_SIZE_MAX: usize = 4 << 10;
 
 /// A push above this size can outlast a connection.
 const LARGE_PUSH_SIZE: usize = 2 << 10;
+
+type ProofSizes = BTreeMap<MutationId, usize>;
 
 #[derive(Default)]
 pub(super) struct Upload {
@@ -89,10 +92,12 @@ impl WriteLog {
         self.verdicts.verified_id == range_end && range_end < self.get_last_id()
     }
 
-    /// Appends every push that may be sent now to `messages`.
+    /// Appends every push that may be sent now to `messages`. `measure_proofs` returns the size of the
+    /// attachments' proofs that precede each mutation.
     pub fn create_pushes(
         &mut self,
         messages: &mut Vec<ClientMessage>,
+        measure_proofs: impl Fn(RangeInclusive<MutationId>) -> Result<ProofSizes, Error>,
         now: Duration,
     ) -> Result<(), Error> {
         // The mutations behind one that waits could only be refused.
@@ -107,8 +112,10 @@ impl WriteLog {
                 None => end_id,
             };
             let earlier_end = self.large_push_ends.range(first_id..).next();
-            let (push, size) =
-                self.load_push(first_id, earlier_end.map_or(end_id, |&id| id.min(end_id)))?;
+            let end_id = earlier_end.map_or(end_id, |&id| id.min(end_id));
+            let proof_sizes =
+                measure_proofs(first_id..=end_id.min(first_id + PUSH_MUTATION_COUNT_MAX - 1))?;
+            let (push, size) = self.load_push(first_id, end_id, &proof_sizes)?;
             let last_id = first_id + push.mutations.len() as u64 - 1;
             self.sent_id = self.sent_id.max(last_id);
             self.upload.window.record_push(last_id, size);
@@ -136,6 +143,7 @@ impl WriteLog {
         &mut self,
         first_id: MutationId,
         end_id: MutationId,
+        proof_sizes: &ProofSizes,
     ) -> Result<(Push, usize), Error> {
         let Verdicts { decided_id, verified_id, lost_after_us, .. } = self.verdicts;
         let mut is_replay = first_id <= decided_id;
@@ -156,6 +164,7 @@ impl WriteLog {
                 mutations.truncate(index as usize);
                 break;
             }
+            added_size += proof_sizes.get(&id).unwrap_or(&0);
             let pushed = &mut mutations[index as usize];
             if *pushed == PushedMutation::Discard
                 && let Some((definition, parameters)) = self.load_discarded_call(id)

@@ -14,7 +14,7 @@ use super::{
     convert_store, find_store_key, vfs,
 };
 use crate::Error;
-use crate::store::append_suffix;
+use crate::store::files::{ATTACHMENTS_SUFFIX, SALVAGE_SUFFIX, append_suffix};
 use crate::store::raw_file::RawFile;
 
 /// With `LOCK_RETRY_DELAY`, long enough for a process that was just killed to release its lock.
@@ -116,7 +116,9 @@ pub(in crate::store) fn open_connection(
     for store in stores.rev().filter_map(Weak::upgrade) {
         let absolute_path = std::path::absolute(path).map_err(convert_error)?;
         let is_file = |index: &usize| {
-            append_suffix(&store.absolute_path, ENCRYPTED_SUFFIXES[*index]) == absolute_path
+            let suffix = ENCRYPTED_SUFFIXES[*index];
+            let has_suffix = |suffix| append_suffix(&store.absolute_path, suffix) == absolute_path;
+            has_suffix(suffix) || (suffix == ATTACHMENTS_SUFFIX && has_suffix(SALVAGE_SUFFIX))
         };
         if let Some(file_index) = DATABASE_INDEXES.into_iter().find(is_file) {
             return Ok(vfs::open_connection(path, flags, Some((store, file_index)))?);
