@@ -21,7 +21,7 @@ definition whose annotations allow what it does.
 
 ## What is left
 
-A definition that only a catalog of 0.3.0 has is not checked for the new kinds, because its SQL was not kept. Each old catalog is checked by itself, so
+A definition that only a catalog of 0.3.0 has lacks its SQL, so [the first option](bugs/earlier-catalog-escaped-new-checks.md) was built for it later. Each old catalog is checked by itself, so
 an old mutation is not checked against the references of a new query.
 
 `upgrade_suspends_leaking_definitions.py` is the test.

@@ -6,7 +6,7 @@
 
 **Cause.** `Renewals::create` ignores `Decision::Resume`, and `renew_executable` revokes the statement.
 
-**Open.** Not attempted. Without the revocation, a query of 0.4.0 can leak, which is worse. A fix must record the dependencies of a statement that the
-access check refuses, and keep that decision in later deployments.
+**Fix.** That deployment compiles the version without the access check, and records its dependencies. Later deployments keep it while those hold. The decision
+is not stored, so it does not cover a view or a function that changes afterwards.
 
-**Test.** `keep_old_does_not_resume_reexecuted_query.py` is expected to fail.
+**Test.** `keep_old_does_not_resume_reexecuted_query.py`.

@@ -12,7 +12,8 @@ from the queue or the attachments. Retrying alone would only move the threshold.
 good, so the confirmed data is still emptied while a node can replace it, or if its opening fails twice although the queue can be read.
 
 **Cost.** One indirect call per file operation. An unsent attachment on a sector that stays unreadable stays pending. If only the first
-pages of the confirmed data are unreadable during a whole opening, its lists are still deleted.
+pages of the confirmed data are unreadable during a whole opening, its lists are still deleted. They are then `loading`, and never empty,
+and no write is lost.
 
 **Test.** `transient_read_error_empties_stored_lists.py`, `transient_read_error_loses_unsent_attachment.py`,
-`unreadable_sector_stops_device.py`
+`unreadable_sector_stops_device.py`, `unreadable_header_loses_no_write.py`

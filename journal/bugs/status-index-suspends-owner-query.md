@@ -6,7 +6,7 @@
 
 **Cause.** The check took a column that the indexes find only after a text or an enum for a polymorphic reference.
 
-**Fix.** That rule is undone, with `polymorphic: ... by nothing`. In the catalogs, `(status, owner_id)` equals `(subject_type, subject_id)`.
+**Fix.** That rule only warns. In the catalogs, `(status, owner_id)` equals `(subject_type, subject_id)`.
 
 **Cost.** [An undeclared polymorphic column](undeclared-polymorphic-column-was-accepted.md) is accepted, as in 0.4.0.
 

@@ -6,6 +6,9 @@
 
 **Cause.** The statement casts its result to the deployed types. Another width is no change of its facts, so a deployment does not renew a kept version.
 
-**Open.** A renewal would serve a plan with a `bigint`. It was not checked that generated code reads that as it does for an adapted maintained query.
+**Fix.** A deployment compiles each kept version with a `smallint` or an `integer` again, and renews it if a type differs. Generated code gets the same plan as
+for [an adapted query](../../docs/schema-changes.md).
 
-**Test.** `widened_integer_fails_installed_reexecuted_query.py` is expected to fail.
+**Cost.** One more compilation per such version and deployment. Between the migration and the deployment, a large value still fails the query.
+
+**Test.** `widened_integer_fails_installed_reexecuted_query.py`.

@@ -23,7 +23,9 @@ def check(cluster, has_trigger):
     run_command(os.environ["MUSTER_RELEASE_0_4"], "deploy", cluster.write_application({"board": sql}, {}), *url_option)
     catalog_path = cluster.export_catalog()
     new_queries = {"board": "SELECT id, title FROM jobs WHERE :auth_role = 'dispatcher' ORDER BY id"}
-    run_command("muster", "deploy", cluster.write_application(new_queries, {}), *url_option, "--keep-old=board")
+    # The first deployment suspends it, and the last must keep the decision.
+    for options in (["--keep-old"], ["--keep-old=board"], []):
+        run_command("muster", "deploy", cluster.write_application(new_queries, {}), *url_option, *options)
     cluster.start_node()
     token = cluster.create_token(1, extra_claims=("--claim", "role=dispatcher", "--claim", "cost_max=100"))
     device = cluster.open_device(token=token, options=("--catalog", catalog_path))
@@ -31,6 +33,13 @@ def check(cluster, has_trigger):
     wait_until(lambda: device.last_results["board"]["status"] in ("current", "error"), "the query has an outcome")
     result = device.last_results["board"]
     require_promise(result["status"] == "current", f"the resumed version fails: {result.get('message')}")
+    if has_trigger:
+        cluster.run_sql("CREATE OR REPLACE VIEW job_list AS SELECT id, title, cost FROM jobs WHERE id > 0")
+        run_command("muster", "deploy", cluster.write_application(new_queries, {}), *url_option)
+        device.wait_for_status("board", "error")
+        cluster.wait_for_nodes()
+        device.wait_for_commits()
+        require_promise(device.last_results["board"]["status"] == "error", "the decision also covers a later change of the view")
 
 
-run_reproducer(check, known_failure="a deployment has refused this version")
+run_reproducer(check)

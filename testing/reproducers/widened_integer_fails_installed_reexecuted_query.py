@@ -23,4 +23,4 @@ def check(cluster, has_trigger):
     require_promise(has_size(), f"the query fails: {device.last_results['sizes'].get('message')}")
 
 
-run_reproducer(check, known_failure="a value is out of range")
+run_reproducer(check)

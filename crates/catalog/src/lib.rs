@@ -68,6 +68,6 @@ pub use sql_names::{list_locked_names, list_qualifiers};
 pub use statement_text::{
     StatementNames, create_forwarding_select, has_wildcard, list_statement_names,
 };
-pub use stored::{find_undeclared_links, find_unsafe_definitions, require_guarded_rows};
+pub use stored::{find_newly_refused_definitions, find_unsafe_definitions, require_guarded_rows};
 pub use stored_inputs::is_tested_on_device;
 pub use stored_source::recheck_access;

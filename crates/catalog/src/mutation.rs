@@ -32,7 +32,7 @@ use crate::binder::{
 };
 use crate::definition::ParsedDefinition;
 use crate::diagnostic::{Problem, Result};
-use crate::expr_tree::contains_unknown;
+use crate::expr_tree::{contains_unknown, reads_rows};
 use crate::schema::{ColumnDefault, Schema, TableKind};
 use crate::source::StatementText;
 use crate::syntax::{self, FromItem, Node, NodeKind, Select, SelectItem, parse_expression};
@@ -93,6 +93,7 @@ pub(crate) fn compile_mutation<'a>(
     let (mut statements, mut writes) = (Vec::new(), Vec::new());
     for (index, (text, statement)) in definition.statements.iter().enumerate() {
         let mut binder = Binder::new(schema, Mode::Mutation, None, parameter_types);
+        binder.access_rules = definition.access_rules;
         binder.subject_parameter = subject_parameter;
         let mut bound = bind_statement(binder, statement)?;
         check_fallible_sources(definition, &bound.binder)?;
@@ -420,10 +421,13 @@ fn bind_insert(
         NodeKind::Call(name, _) => name == "rollup" || name == "cube",
         kind => matches!(kind, NodeKind::Unsupported(_)),
     });
-    let may_aggregate = binder.possible_aggregate_count > 0
-        || binder.may_aggregate_outer_rows
-        || source.may_group();
-    if may_have_total || (may_aggregate && !has_column) {
+    let may_aggregate = binder.possible_aggregate_count > 0 || source.may_group();
+    let is_unguarded = if binder.access_rules.is_earlier() {
+        may_aggregate && !values.iter().flatten().any(|value| reads_rows(&value.typed.expr))
+    } else {
+        may_have_total || ((may_aggregate || binder.may_aggregate_outer_rows) && !has_column)
+    };
+    if is_unguarded {
         let guard = Block { relations: block.relations.clone(), conjuncts: Vec::new() };
         binder.blocks.push(std::mem::replace(&mut block, guard));
     }

@@ -61,17 +61,19 @@ pub fn find_unsafe_definitions(
     join_reasons(problems.chain(captures).chain(find_undeclared_inputs(catalog)))
 }
 
-/// Returns each of `checked_ids` that relies on a link which `schema.access` lacks, with all reasons.
-/// They have passed the check of release 0.3.0, so they had the annotations that `link: all` requires.
-pub fn find_undeclared_links(
+/// Returns each of `checked_ids` that today's check refuses, with all reasons. They have passed the rules of
+/// release 0.3.0 with the declarations `earlier_access`, so they had the annotations that those require.
+pub fn find_newly_refused_definitions(
     schema: &Schema,
+    earlier_access: &AccessDeclarations,
     catalog: &Catalog,
     checked_ids: &BTreeSet<DefinitionId>,
 ) -> Vec<(DefinitionId, String)> {
     let schema = extend_schema(schema, catalog);
-    let earlier_schema = Schema { access: AccessDeclarations::allow_all(), ..schema.clone() };
+    let earlier_schema = Schema { access: earlier_access.clone(), ..schema.clone() };
     let (mut exemptions, rules) = (Exemptions::new(), AccessRules::default());
-    exempt_definitions(&earlier_schema, catalog, checked_ids, &mut exemptions, rules);
+    let earlier_rules = AccessRules { is_of_release_0_3: true, ..rules };
+    exempt_definitions(&earlier_schema, catalog, checked_ids, &mut exemptions, earlier_rules);
     let problems = exempt_definitions(&schema, catalog, checked_ids, &mut exemptions, rules);
     let problems =
         problems.into_iter().filter(|(id, it)| it.exemption.is_some() && checked_ids.contains(id));
@@ -249,11 +251,15 @@ fn check_query<'a>(
                 .any(|table| table.compiled.is_some())
     });
     let policy_tables = &Vec::from_iter(tables.map(|table| table.name.clone()));
+    // A plan does not show which of its conditions come from a policy.
+    let may_be_of_policy = !policy_tables.is_empty() && !rules.is_earlier();
+    let policy_claims =
+        &Vec::from_iter(claims.iter().filter(|_| may_be_of_policy).map(|claim| claim.0));
     let access = Access {
         annotations: &annotations,
         claims,
         policy_tables,
-        policy_claims: &[],
+        policy_claims,
         is_under_role: false,
         rules,
     };

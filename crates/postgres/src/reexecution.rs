@@ -29,10 +29,15 @@ const HEADER_SQL: &str = "
            ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version)),
            (SELECT max(deployment)::bigint FROM muster.catalogs)";
 const SETTINGS_SQL: &str = "SELECT count(pg_catalog.set_config(name, value, true)) FROM unnest($1, $2) AS settings (name, value)";
-/// A table that the transaction has read, and that is not among the names `$1`.
+const COUNTERS_SQL: &str = "SELECT muster.read_access_counters()::text";
+/// A table that the transaction has read, and that is not among the names `$1`. The rollback of a subtransaction releases
+/// its locks, so a table also counts if it was scanned since [`COUNTERS_SQL`] has returned `$2`.
 const UNLISTED_TABLE_SQL: &str = "
-    SELECT c.oid::regclass::text FROM pg_locks JOIN pg_class AS c ON c.oid = relation
-    WHERE pid = pg_backend_pid() AND c.oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm') AND relnamespace <> 'muster'::regnamespace
+    SELECT c.oid::regclass::text FROM (
+        SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()
+        UNION ALL SELECT table_id FROM muster.list_accesses($2::jsonb) WHERE $2 IS NOT NULL
+    ) AS reads JOIN pg_class AS c ON c.oid = relation
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f', 'm') AND relnamespace <> 'muster'::regnamespace
       AND coalesce(pg_partition_root(c.oid), c.oid) <> ALL ($1::regclass[]) LIMIT 1";
 
 /// `request` has one slice, and the plan of a re-executed query.
@@ -92,6 +97,10 @@ async fn run_transaction(
             check_dependencies(client, executable, &facts_statement),
         )?;
         checked_version = Some(version);
+        let counters: Option<String> = match executable.has_declared_call {
+            Some(true) => client.query_typed_one(COUNTERS_SQL, &[]).await?.get(0),
+            _ => None,
+        };
         let settings = list_settings(plan, executable, &request.slices[0].parameters);
         let arguments = [
             (&settings.0 as _, PostgresType::TEXT_ARRAY),
@@ -99,7 +108,7 @@ async fn run_transaction(
         ];
         client.query_typed(SETTINGS_SQL, &arguments).await?;
         let rows = read_rows(client, request, executable).await?;
-        check_hidden_reads(client, plan, executable).await?;
+        check_hidden_reads(client, plan, executable, counters).await?;
         Ok(FetchResult { epoch: session.epoch, snapshot, slices: vec![rows] })
     };
     let result: Result<_, Error> = run.await;
@@ -297,6 +306,7 @@ async fn check_hidden_reads(
     client: &Client,
     plan: &QueryPlan,
     executable: &ExecutableQuery,
+    counters: Option<String>,
 ) -> Result<(), Error> {
     if executable.has_hidden_reads {
         client
@@ -304,7 +314,10 @@ async fn check_hidden_reads(
             .await?;
         let names = Vec::from_iter(plan.iter_read_tables().map(|table| table.to_sql()));
         if let Some(row) = client
-            .query_typed_opt(UNLISTED_TABLE_SQL, &[(&names, PostgresType::TEXT_ARRAY)])
+            .query_typed_opt(
+                UNLISTED_TABLE_SQL,
+                &[(&names, PostgresType::TEXT_ARRAY), (&counters, PostgresType::TEXT)],
+            )
             .await?
         {
             let table: &str = row.get(0);

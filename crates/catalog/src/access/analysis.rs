@@ -141,6 +141,8 @@ pub(super) struct Facts<'a> {
     pub statement_index: usize,
     /// See [`super::AccessRules::is_lenient`].
     pub is_lenient: bool,
+    /// See [`super::AccessRules::is_earlier`].
+    pub has_earlier_rules: bool,
 }
 
 impl<'a> Facts<'a> {
@@ -329,8 +331,22 @@ impl<'a> Analysis<'_, 'a> {
                 // A role beside a claim that restricts a table is a role within one tenant.
                 let has_claim = facts.is_beside_claim || !facts.relations.is_empty();
                 facts.has_role &= had_role || !has_claim || facts.is_lenient;
+                self.record_untyped_columns(&facts);
                 return facts;
             }
+        }
+    }
+
+    fn record_untyped_columns(&mut self, facts: &Facts<'a>) {
+        for &column in &facts.claim_columns {
+            let reference = self.statement.get_table_column(column);
+            let type_column = self.statement.schema.access.find_possible_type_column(reference);
+            let is_open = |kind: &TableColumn| {
+                let kind = ColumnRef { column: kind.index, ..column };
+                !facts.is_fixed(kind) && !facts.claim_columns.contains(&kind)
+            };
+            let pair = type_column.filter(is_open).map(|type_column| (reference, type_column));
+            self.references.untyped_columns.extend(pair);
         }
     }
 
@@ -366,9 +382,11 @@ impl<'a> Analysis<'_, 'a> {
                 let branches = operands.iter().map(|operand| {
                     let mut branch = Facts { has_role: false, ..facts.clone() };
                     self.apply_condition(operand, &mut branch);
+                    self.record_untyped_columns(&branch);
                     branch.has_role &= facts.is_lenient
                         || (branch.relations == facts.relations
-                            && !self.statement.has_claim_test(operand, facts));
+                            && (facts.has_earlier_rules
+                                || !self.statement.has_claim_test(operand, facts)));
                     branch
                 });
                 if let Some(mut common) =

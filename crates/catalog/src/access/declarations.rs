@@ -24,7 +24,7 @@ const ATTACHMENTS: &str = "attachments";
 /// Each key, with the forms of its value.
 const FORMS: [(&str, &str); 7] = [
     (LINK, "TABLE.COLUMN -> TABLE.COLUMN, or TABLE (COLUMN, COLUMN) -> TABLE (COLUMN, COLUMN)"),
-    (POLYMORPHIC, "TABLE.COLUMN by TYPE_COLUMN"),
+    (POLYMORPHIC, "TABLE.COLUMN by TYPE_COLUMN, or TABLE.COLUMN by nothing"),
     (PUBLIC, "TABLE, or TABLE where COLUMN is null"),
     (FUNCTION, "NAME reads TABLE, TABLE, or NAME reads nothing"),
     (SPARE_ROWS, "TABLE, TABLE"),
@@ -38,8 +38,8 @@ pub struct AccessDeclarations {
     /// A device that reaches a row may reach those whose second columns equal its first ones.
     pub(super) links: Vec<Vec<(ColumnName, ColumnName)>>,
     pub(super) allows_all_links: bool,
-    /// Each polymorphic reference, and the column that names the table to which it refers.
-    type_columns: Vec<(ColumnName, ColumnName)>,
+    /// Each polymorphic reference, and the column that names the table to which it refers. A column without one is not polymorphic.
+    type_columns: Vec<(ColumnName, Option<ColumnName>)>,
     public_tables: Vec<QualifiedName>,
     /// Every device may read the rows in which one of these is NULL.
     public_row_columns: Vec<ColumnName>,
@@ -164,7 +164,33 @@ impl AccessDeclarations {
         reference: TableColumn<'a>,
     ) -> Option<TableColumn<'a>> {
         let (_, type_column) = self.type_columns.iter().find(|(name, _)| *name == reference)?;
-        Some(TableColumn { index: reference.table.find_column(&type_column.name)?, ..reference })
+        let index = reference.table.find_column(&type_column.as_ref()?.name)?;
+        Some(TableColumn { index, ..reference })
+    }
+
+    /// The column that may be the type of the undeclared `reference`. That has no foreign key, its values can repeat
+    /// between tables, and the indexes find it only after a text or an enum, as they would a polymorphic reference.
+    pub(super) fn find_possible_type_column<'a>(
+        &self,
+        reference: TableColumn<'a>,
+    ) -> Option<TableColumn<'a>> {
+        let (indexes, own) = (&reference.table.indexes, Some(reference.index));
+        if self.allows_all_links
+            || self.type_columns.iter().any(|(name, _)| *name == reference)
+            || reference.has_foreign_key()
+            || reference.get_schema().value_type == Some(Type::Uuid)
+            || indexes.iter().any(|index| index.columns.first() == Some(&own))
+        {
+            return None;
+        }
+        let lookups = indexes.iter().filter(|index| index.columns.get(1) == Some(&own));
+        let columns =
+            lookups.filter_map(|index| Some(TableColumn { index: index.columns[0]?, ..reference }));
+        let is_type = |column: &TableColumn| {
+            matches!(column.get_schema().value_type, Some(Type::Text(_) | Type::Enum(_)))
+                && !column.has_foreign_key()
+        };
+        columns.filter(is_type).min()
     }
 
     fn add_line(&mut self, schema: &Schema, text: &str, line: usize) -> Result<()> {
@@ -333,11 +359,12 @@ impl<'a> ValueParser<'a> {
         ))
     }
 
-    fn parse_reference(&mut self) -> Result<(ColumnName, ColumnName)> {
+    fn parse_reference(&mut self) -> Result<(ColumnName, Option<ColumnName>)> {
         let (table, mut columns) = self.parse_columns()?;
         let has_type = self.parser.parse_keyword(Keyword::BY);
         self.require(has_type && columns.len() == 1)?;
-        Ok((columns.remove(0), self.parse_column(table)?))
+        let is_plain = self.parser.parse_keyword(Keyword::NOTHING);
+        Ok((columns.remove(0), (!is_plain).then(|| self.parse_column(table)).transpose()?))
     }
 
     fn parse_attachment_columns(&mut self) -> Result<Vec<AttachmentColumn>> {

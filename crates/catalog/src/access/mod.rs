@@ -13,6 +13,7 @@ mod injectivity;
 mod links;
 mod references;
 mod roles;
+mod untyped_columns;
 mod values;
 mod writes;
 
@@ -29,6 +30,7 @@ pub(crate) use self::declarations::{DeclaredFunctions, format_declared_table};
 pub(crate) use self::derived::{DerivedRelation, check_resolved_access};
 use self::links::suggest_link;
 pub(crate) use self::references::References;
+pub(crate) use self::untyped_columns::take_type_warnings;
 pub(crate) use self::writes::{Write, check_mutation_access, check_mutation_references};
 use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
 use crate::binder::{Binder, Block, Relation};
@@ -71,6 +73,14 @@ pub(crate) struct AccessRules {
     /// The unsafe rules of release 5416902. They only recover the annotations of a definition that
     /// it deployed, which its catalog lacks.
     pub is_lenient: bool,
+    /// Likewise those of release 0.3.0, which accepted more roles, guards and values under policies.
+    pub is_of_release_0_3: bool,
+}
+
+impl AccessRules {
+    pub fn is_earlier(self) -> bool {
+        self.is_lenient || self.is_of_release_0_3
+    }
 }
 
 impl Access<'_> {
@@ -82,6 +92,7 @@ impl Access<'_> {
             claim_names: names.into(),
             policy_claims: self.policy_claims.into(),
             is_lenient: self.rules.is_lenient,
+            has_earlier_rules: self.rules.is_earlier(),
             ..Facts::default()
         }
     }

@@ -116,6 +116,8 @@ pub(crate) struct References<'a> {
     pub(super) missing_links: Vec<(usize, Vec<Equality<'a>>)>,
     /// The columns that the current definition compares with a claim, each with that claim's name.
     pub(super) claim_comparisons: Vec<(String, TableColumn<'a>)>,
+    /// Those of them that may be polymorphic, each with the possible type column that it leaves open.
+    pub(super) untyped_columns: BTreeSet<(TableColumn<'a>, TableColumn<'a>)>,
 }
 
 impl<'a> References<'a> {
@@ -210,6 +212,7 @@ impl<'a> References<'a> {
 
     pub(super) fn extend(&mut self, other: Self) {
         self.claim_comparisons.extend(other.claim_comparisons);
+        self.untyped_columns.extend(other.untyped_columns);
         self.granting_columns.extend(other.granting_columns);
         for (identity, parent) in other.columns {
             let known = self.columns.entry(identity).or_default();

@@ -21,7 +21,7 @@ impl Statement<'_> {
                 .any(|item| *item == Expr::Parameter(index) || item.contains(is_role_test))
         };
         let is_hidden = |&index: &usize| facts.claims.contains(&index) && !is_role_claim(index);
-        if facts.is_lenient {
+        if facts.has_earlier_rules {
             Restriction::None
         } else if self.opaque_parameters.iter().any(is_hidden)
             || self.block.conjuncts.iter().any(|item| self.requires_claim_test(item, facts))

@@ -118,7 +118,7 @@ fn check_writes<'a>(
             let exemption = Some("-- access: public".to_owned());
             return Err(Problem { exemption, ..Problem::new(write.line, message, fix) });
         }
-        if facts.has_role || !is_write || (facts.is_lenient && write.has_policies(access)) {
+        if facts.has_role || !is_write || (facts.has_earlier_rules && write.has_policies(access)) {
             return Ok(Vec::new());
         }
         write.record_copies(access, facts, references);
@@ -158,7 +158,8 @@ fn derive_facts<'a>(
         let is_independent = |&index: &usize| {
             writes[index].is_guard
                 && (index <= own_index || !writes[own_index].can_reveal_values())
-                && !(own_index..index).any(|earlier| writes[earlier].can_satisfy(&writes[index]))
+                && !(own_index..index)
+                    .any(|earlier| writes[earlier].can_satisfy(&writes[index], access))
         };
         let others: Vec<usize> = (0..writes.len()).filter(is_independent).collect();
         let mut shared = initial_facts.clone();
@@ -262,7 +263,7 @@ impl<'a> Write<'a> {
     }
 
     /// Whether this statement can make a condition of `later` true.
-    fn can_satisfy(&self, later: &Self) -> bool {
+    fn can_satisfy(&self, later: &Self, access: &Access) -> bool {
         let mut read =
             later.statement.relations.iter().skip(usize::from(later.action == Action::Insert));
         if self.action == Action::Call {
@@ -271,7 +272,7 @@ impl<'a> Write<'a> {
         let target = &self.statement.relations[0].table.name;
         // A view can show the target's rows, or their absence.
         read.any(|candidate| {
-            candidate.table.kind != TableKind::Table
+            (candidate.table.kind != TableKind::Table && !access.rules.is_earlier())
                 || (self.action != Action::Delete && candidate.table.name == *target)
         })
     }

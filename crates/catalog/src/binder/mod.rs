@@ -111,6 +111,7 @@ pub(crate) struct Binder<'a> {
     pub possible_aggregate_count: usize,
     /// One such call in a subquery may read only outer columns, and so aggregate the rows of an outer query.
     pub may_aggregate_outer_rows: bool,
+    pub access_rules: crate::access::AccessRules,
     /// See [`crate::access::Statement::opaque_parameters`].
     pub opaque_parameters: BTreeSet<usize>,
     /// While a value is predicted, the type that `now()` has.
@@ -178,6 +179,7 @@ impl<'a> Binder<'a> {
             unqualified_outer_columns: Vec::new(),
             possible_aggregate_count: 0,
             may_aggregate_outer_rows: false,
+            access_rules: Default::default(),
             opaque_parameters: BTreeSet::new(),
             clock_type: None,
             subject_parameter: None,

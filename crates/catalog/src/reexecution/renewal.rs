@@ -23,15 +23,23 @@ pub struct Renewal {
 }
 
 /// Returns what replaces `executable`, the statement of `plan` in `source`. `access` has the declarations of
-/// the new deployment. `client` must not be in a transaction. It changes nothing.
+/// the new deployment. With `is_resumed`, the operator has waived the access check. `client` must not be in a transaction. It changes nothing.
 pub async fn renew_executable(
     client: &Client,
     (plan, executable): (&QueryPlan, &ExecutableQuery),
     source: &CatalogSource,
     access: &AccessDeclarations,
+    is_resumed: bool,
 ) -> Result<ExecutableQuery, Error> {
-    let served = executable.renewal.as_ref().map_or(executable, |renewal| &renewal.executable);
-    if is_checked(client, &served.dependencies).await? {
+    let (served_plan, served) = match &executable.renewal {
+        Some(renewal) => (&renewal.plan, &renewal.executable),
+        None => (plan, executable),
+    };
+    let is_checked = is_checked(client, &served.dependencies).await?;
+    // A column can have been widened without a change of the dependencies.
+    let value_types = list_value_types(served_plan);
+    let is_narrow = |item: &Type| matches!(item.get_scalar_type(), Type::Int2 | Type::Int4);
+    if is_checked && !value_types.iter().any(is_narrow) {
         return Ok(executable.clone());
     }
     // The query's names mean what they did at its deployment.
@@ -39,10 +47,12 @@ pub async fn renew_executable(
     let own_path: String = client.query_one("SHOW search_path", &[]).await?.get(0);
     let path = executable.settings.iter().find(|setting| setting.0 == "search_path");
     client.execute(set_path_sql, &[path.map_or(&own_path, |setting| &setting.1)]).await?;
-    let result = compile_again(client, plan, source, access).await;
+    let result = compile_again(client, plan, source, access, is_resumed).await;
     client.execute(set_path_sql, &[&own_path]).await?;
     let mut renewed = executable.clone();
     match result? {
+        Ok(query) if is_checked && list_value_types(&query.plan) == value_types => {}
+        Err(_) if is_checked => {}
         Ok(query) if query.plan == *plan => renewed = query.executable,
         Ok(ReexecutedQuery { plan, executable, .. }) => {
             renewed.renewal = Some(Renewal { plan, executable }.into());
@@ -59,6 +69,12 @@ pub async fn renew_executable(
         }
     }
     Ok(renewed)
+}
+
+/// Those of the result's columns and of the parameters.
+fn list_value_types(plan: &QueryPlan) -> Vec<Type> {
+    let columns = plan.get_output_columns().into_iter().map(|(_, value_type)| value_type);
+    columns.chain(plan.parameters.iter().map(|parameter| parameter.value_type.clone())).collect()
 }
 
 /// Whether this release has checked the definitions that the database has.
@@ -82,15 +98,16 @@ async fn compile_again(
     plan: &QueryPlan,
     source: &CatalogSource,
     access: &AccessDeclarations,
+    is_resumed: bool,
 ) -> Result<Result<ReexecutedQuery>, Error> {
     let mut schema = load_schema(client).await?;
     let own_access = AccessDeclarations::parse(&schema, &source.access_text).ok();
     let mut refusal = Problem::new(1, "its deployment has no SQL for it", "");
     for access in own_access.into_iter().chain([access.clone()]) {
         schema.access = access;
-        let mut result = compile_version(&schema, plan, &source.queries_sql);
+        let mut result = compile_version(&schema, plan, &source.queries_sql, is_resumed);
         while schema.probes.answer_questions(client).await? {
-            result = compile_version(&schema, plan, &source.queries_sql);
+            result = compile_version(&schema, plan, &source.queries_sql, is_resumed);
         }
         match result {
             Some(Ok(query)) => return Ok(Ok(query)),
@@ -106,6 +123,7 @@ fn compile_version(
     schema: &Schema,
     plan: &QueryPlan,
     queries_sql: &str,
+    is_resumed: bool,
 ) -> Option<Result<ReexecutedQuery>> {
     let (preamble, sources) = split_file(queries_sql);
     let source = sources.iter().find(|source| *source.name == *plan.name)?;
@@ -113,6 +131,7 @@ fn compile_version(
         (ParsedDefinition::tokenize_query(source)?, plan.reexecution.as_ref()?);
     definition.annotations.add_defaults(&Annotations::parse_defaults(&preamble).ok()?);
     definition.annotations.role.clone_from(&deployed.role);
+    definition.annotations.is_public |= is_resumed;
     let columns = plan.get_output_columns();
     let names = Vec::from_iter(columns.iter().map(|(name, _)| &**name));
     let result = compile_columns(schema, &definition, Some(&names), &mut References::default())?;

@@ -6,8 +6,8 @@ use muster_catalog::fixtures::{
     WICKLOW_ACCESS, WICKLOW_MUTATIONS_SQL, WICKLOW_QUERIES_SQL, get_wicklow_schema,
 };
 use muster_catalog::{
-    AccessDeclarations, Schema, Severity, check_application, compile, find_undeclared_links,
-    load_schema,
+    AccessDeclarations, Schema, Severity, check_application, compile,
+    find_newly_refused_definitions, load_schema,
 };
 
 use crate::support::{
@@ -71,8 +71,11 @@ async fn join_to_other_rows_than_a_parent_needs_the_link_that_its_refusal_names(
 
         let queries = catalog.queries.iter().map(|plan| plan.id);
         let ids = BTreeSet::from_iter(queries.chain(catalog.mutations.iter().map(|plan| plan.id)));
-        assert_eq!(find_undeclared_links(&schema, &catalog, &ids).len(), 1, "{sql}");
-        assert_eq!(find_undeclared_links(&declared, &catalog, &ids), [], "{sql}");
+        let find_refusals = |schema| {
+            find_newly_refused_definitions(schema, &AccessDeclarations::allow_all(), &catalog, &ids)
+        };
+        assert_eq!(find_refusals(&schema).len(), 1, "{sql}");
+        assert_eq!(find_refusals(&declared), [], "{sql}");
     }
     let sql = "SELECT j.id FROM jobs j JOIN categories c ON c.id = j.category_id WHERE j.user_id = :auth_user";
     expect_catalog(compile_definition(&schema, sql), sql);

@@ -20,6 +20,9 @@ const SCHEMA: &str = "
         country text, template_id int REFERENCES templates, item_id int REFERENCES items);
     CREATE TABLE tasks (id int PRIMARY KEY, job_id int REFERENCES jobs, position int, is_done boolean);
     CREATE TABLE comments (id int PRIMARY KEY, subject_type text, subject_id int);
+    CREATE TABLE alerts (id int PRIMARY KEY, subject_type text, subject_id int, status text, user_id int);
+    CREATE INDEX ON alerts (subject_type, subject_id);
+    CREATE INDEX ON alerts (status, user_id);
     CREATE TABLE countries (code text PRIMARY KEY, name text);
     CREATE TABLE profiles (id int PRIMARY KEY, name text);
     CREATE TABLE stars (owner_id int, job_id int REFERENCES jobs, PRIMARY KEY (owner_id, job_id));
@@ -39,7 +42,7 @@ const ACCESS: &str = "
     link: jobs.id -> tasks.job_id, comments.subject_id
     link: templates.id -> items.template_id
     link: profiles.id -> jobs.owner_id
-    polymorphic: comments.subject_id by subject_type
+    polymorphic: comments.subject_id by subject_type, alerts.user_id by nothing
     public: templates where owner_id is null";
 const ROLE: &str = "-- policies of: signed_in\n";
 const OWN_JOB: &str = "jobs.id = :job_id AND jobs.owner_id = :auth_owner";
@@ -127,6 +130,33 @@ async fn claim_restricts_a_reexecuted_query_as_it_does_a_maintained_one() {
     }
     let sql = "SELECT id FROM (SELECT id, lower(team) AS team FROM job_list ORDER BY id {}) AS own WHERE team = :auth_team";
     check_variants(sql, &["LIMIT 1"], &[""]).await;
+}
+
+#[tokio::test]
+async fn column_that_is_indexed_like_a_polymorphic_reference_gets_a_warning() {
+    let client = create_database(SCHEMA).await;
+    let schema = declare_access(&load_schema(&client).await.unwrap(), ACCESS);
+    for (condition, expected_count) in [
+        ("subject_id = :auth_owner", 3),
+        ("(subject_id = :auth_owner OR user_id = :auth_owner)", 3),
+        ("subject_id = :auth_owner AND subject_type = :kind", 3),
+        ("subject_id = :auth_owner AND subject_type = 'User'", 0),
+        ("((subject_id = :auth_owner AND subject_type = 'User') OR user_id = :auth_owner)", 0),
+        ("user_id = :auth_owner", 0),
+    ] {
+        let queries = format!(
+            "-- name: maintained\nSELECT id FROM alerts WHERE {condition};\n\
+             -- name: reexecuted\nSELECT stddev(id) AS spread FROM alerts WHERE {condition};"
+        );
+        let mutations =
+            format!("-- name: clear\nDELETE FROM alerts WHERE id = :id AND {condition};");
+        let compilation =
+            compile_with_answers(&client, &schema, || compile(&schema, &queries, &mutations)).await;
+        let line = "`polymorphic: alerts.subject_id by subject_type`";
+        let warnings = compilation.diagnostics.iter().filter(|item| item.fix.contains(line));
+        assert_eq!(warnings.count(), expected_count, "{condition}: {:?}", compilation.diagnostics);
+        assert!(compilation.catalog.is_some(), "{condition}: {:?}", compilation.diagnostics);
+    }
 }
 
 #[tokio::test]

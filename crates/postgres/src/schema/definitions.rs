@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_catalog::{
-    AccessDeclarations, CatalogSource, ExposedColumns, Predicate, Schema, find_undeclared_links,
-    find_unsafe_definitions, load_schema, recheck_access,
+    AccessDeclarations, CatalogSource, ExposedColumns, Predicate, Schema,
+    find_newly_refused_definitions, find_unsafe_definitions, load_schema, recheck_access,
 };
 use muster_plan::{
     Catalog, DefinitionId, MutationPlan, Name, QualifiedName, QueryPlan, Statement, quote_literal,
@@ -45,7 +45,7 @@ pub struct DefinitionStates {
     pub suspensions: BTreeMap<DefinitionId, String>,
     /// Those that this load has checked without their annotations.
     rechecked_ids: BTreeSet<DefinitionId>,
-    /// Those of which this load has checked only the links.
+    /// Those that this load has checked only for what release 0.3.0 accepted and today's check refuses.
     relinked_ids: BTreeSet<DefinitionId>,
     /// Those that this load has compiled again from their SQL.
     recompiled_ids: BTreeSet<DefinitionId>,
@@ -113,7 +113,8 @@ impl DefinitionStates {
             "SELECT content, CAST({source_sql} AS jsonb) FROM muster.catalogs AS own
              WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment"
         );
-        let mut recorded_suspensions = BTreeMap::new();
+        // A deployment has accepted the links of `linked_ids`, or was told to.
+        let (mut recorded_suspensions, mut linked_ids) = (BTreeMap::new(), BTreeSet::new());
         for row in read_table("muster.catalogs", &sql).await? {
             states
                 .sources
@@ -147,20 +148,23 @@ impl DefinitionStates {
                 let suspension = suspension.filter(|_| is_recorded && !is_retired);
                 states.suspensions.extend(suspension.map(|reason| (id, reason)));
             } else if is_current && !is_retired && recheck_version != Some(SOURCE_CHECK_VERSION) {
-                states.relinked_ids.extend((!is_recorded || suspension.is_some()).then_some(id));
+                states.relinked_ids.insert(id);
+                linked_ids.extend((is_recorded && suspension.is_none()).then_some(id));
                 recorded_suspensions.insert(id, suspension.filter(|_| is_recorded));
             }
         }
         states.recompile_sources(client, recorded_suspensions).await?;
         if !states.relinked_ids.is_empty() {
             let schema = states.load_declared_schema(client).await?;
-            for catalog in &states.catalogs {
-                if list_ids(catalog).any(|id| states.relinked_ids.contains(&id)) {
-                    states.suspensions.extend(find_undeclared_links(
-                        &schema,
-                        catalog,
-                        &states.relinked_ids,
-                    ));
+            let (linked_ids, other_ids): (BTreeSet<_>, BTreeSet<_>) =
+                states.relinked_ids.iter().partition(|id| linked_ids.contains(id));
+            for (ids, access) in
+                [(linked_ids, &schema.access), (other_ids, &AccessDeclarations::allow_all())]
+            {
+                let has_id = |catalog: &&Catalog| list_ids(catalog).any(|id| ids.contains(&id));
+                for catalog in states.catalogs.iter().filter(has_id) {
+                    let refusals = find_newly_refused_definitions(&schema, access, catalog, &ids);
+                    states.suspensions.extend(refusals);
                 }
             }
         }

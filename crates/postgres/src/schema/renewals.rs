@@ -61,7 +61,10 @@ impl Renewals {
             } else if states.iter_served_queries().any(|served| served.id == id)
                 && !decisions.contains(&(id, Decision::Retire))
             {
-                let renewed = renew_executable(client, (plan, executable), source, access).await?;
+                let is_resumed = decisions.contains(&(id, Decision::Resume));
+                let renewed =
+                    renew_executable(client, (plan, executable), source, access, is_resumed)
+                        .await?;
                 let plans = renewed.renewal.iter().map(|renewal| Arc::new(renewal.plan.clone()));
                 renewals.catalog.queries.extend(plans);
                 if renewed != *executable {
