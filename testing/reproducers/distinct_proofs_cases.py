@@ -4,7 +4,14 @@ The device has not downloaded the files, and another query with 60 kB of argumen
 """
 
 from harness import require_promise, run_cases, wait_until
-from limits_finds_support import PHOTO_MUTATIONS, PHOTO_QUERIES, get_photo_hash, get_photo_id, require_writes_are_decided, start_photo_cluster
+from limits_finds_support import (
+    PHOTO_MUTATIONS,
+    PHOTO_QUERIES,
+    get_photo_hash,
+    get_photo_id,
+    require_writes_are_decided,
+    start_photo_cluster,
+)
 
 PHOTO_COUNT = 150
 PADDING = "x" * 60_000
