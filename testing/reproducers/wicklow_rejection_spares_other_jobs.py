@@ -6,14 +6,16 @@ Control: no job is reassigned.
 import random
 
 from access_support import wait_for_verdicts
-from harness import require_promise, run_reproducer, wait_until
+from harness import require_promise, run_reproducer
 from wicklow_support import JOB_COUNT, REASSIGN_SQL, REPRIORITISE_SQL, list_job_writes, open_device, start_wicklow
 
 
 def check(cluster, has_trigger):
     technician, generator = start_wicklow(cluster, 12)[0], random.Random(0)
     device = open_device(cluster, technician)
-    wait_until(lambda: device.get_status()["connection"] == "connected", "the device is connected")
+    # A device that has received no position has seen no row version.
+    device.subscribe("my_profile")
+    device.wait_for_commits()
     device.set_online(False)
     writes = [write for job_index in range(JOB_COUNT) for write in list_job_writes(technician, job_index, generator)]
     for _, name, arguments in writes:

@@ -1,4 +1,4 @@
--- Decides consecutive writes of one device in one transaction, with a savepoint each. It stops before a write that must not
+-- Decides consecutive writes of one device in one transaction, each in a savepoint. It stops before a write that must not
 -- share the transaction, so the node repeats the call with the rest. A write that commits alone is the first, and only writes
 -- that call no function which could observe it may follow, after a reset of the session.
 --
@@ -94,6 +94,15 @@ DECLARE
     is_only_counted boolean;
     -- The states of the applied writes that were not observed.
     unobserved_numbers integer[] := '{}';
+    -- These are described in plain_writes.sql. The first has only the mutations without a guard.
+    unguarded_ids bigint[];
+    plain_ids bigint[];
+    rowless_ids bigint[];
+    plain_run record;
+    failed_index integer;
+    canceled_index integer;
+    -- That of the write after the last decided one.
+    plain_rejection jsonb;
     records_commit boolean := false;
     wait_deadline timestamptz;
     has_short_lock_timeout boolean := false;
@@ -116,9 +125,30 @@ BEGIN
     END IF;
 
     FOR index IN 1 .. write_count LOOP
+        CONTINUE WHEN index <= decided_count;
         mutation_id := mutation_ids[index];
+        IF mutation_id = ANY (plain_ids) AND (mutation_id = ANY (unguarded_ids) OR basis IS NULL OR divergences = '[]')
+            AND checks[index] IS NULL AND failed_index IS NULL AND plain_rejection IS NULL AND NOT has_short_lock_timeout
+        THEN
+            -- The writes before a failure run again, so they are few, and the rest of the transaction has a savepoint per write.
+            plain_run := muster.run_plain_writes(
+                mutation_ids, argument_offsets, arguments, checks, index, least(index + 15, write_count, next_basis_index - 1),
+                CASE WHEN basis IS NULL OR divergences = '[]' THEN plain_ids ELSE unguarded_ids END, rowless_ids, wait_deadline);
+            decided_count := plain_run.next_index - 1;
+            IF plain_run.no_row_reason IS NOT NULL THEN
+                plain_rejection := muster.read_verdict('MU000', plain_run.no_row_reason);
+            END IF;
+            CONTINUE WHEN index <= decided_count;
+            failed_index := plain_run.failed_index;
+            canceled_index := CASE WHEN plain_run.error_code = '57014' THEN failed_index END;
+        END IF;
+        IF index = canceled_index THEN
+            status := 'error';
+            EXIT;
+        END IF;
         write_checks := checks[index];
-        rejection := write_checks -> 'rejection';
+        rejection := coalesce(plain_rejection, write_checks -> 'rejection');
+        plain_rejection := NULL;
         WHILE index >= next_basis_index LOOP
             IF basis IS NULL OR NOT basis @> ((bases -> basis_count) - '{first_index,precedes_unshown_guard,has_unshown_guard,unshown_guard_indexes}'::text[]) THEN
                 -- Only this transaction decides the writes from its first.
@@ -239,7 +269,6 @@ BEGIN
                    -- Among rows that all devices share, further checks would find few seen versions, and hold those rows for longer.
                    AND (cardinality(unseen_xids) < 16 OR checks_targets));
             IF is_observed OR is_lost OR is_traced THEN
-                write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
                 IF doubt IS NOT NULL THEN
                     write_checks := coalesce(write_checks, '{}') || jsonb_build_object('doubt', jsonb_strip_nulls(doubt));
                 END IF;
@@ -249,8 +278,12 @@ BEGIN
                 END IF;
                 is_only_counted := doubt IS NULL AND NOT is_traced AND NOT state ?| '{may_skip,inexact_scopes,has_conditional_version,undeclared_code}'
                     AND current_setting('track_counts') = 'on';
-                IF is_only_counted AND counted_ids IS NULL AND state ? 'has_code' THEN
-                    counted_ids := muster.list_counted_tables();
+                IF is_lost OR NOT is_only_counted THEN
+                    -- A slice copies the whole array first.
+                    write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
+                ELSIF counted_ids IS NULL AND state ? 'has_code' THEN
+                    table_versions := coalesce(table_versions, muster.get_table_versions());
+                    counted_ids := table_versions[4];
                 END IF;
                 IF is_lost AND NOT is_traced THEN
                     status := 'needs_serializable';
@@ -274,7 +307,8 @@ BEGIN
                 END IF;
                 IF is_observed THEN
                     observation := muster.run_observed_mutation(
-                        mutation_id, write_arguments, write_checks, state, push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
+                        mutation_id, CASE WHEN is_only_counted THEN arguments ELSE write_arguments END, CASE WHEN is_only_counted THEN argument_offsets[index] ELSE 0 END,
+                        write_checks, state, push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
                         seen_at_us, CASE WHEN is_only_counted THEN coalesce(counted_ids, '{}') END, checks_targets, unchecked_ids, unseen_xids);
                     no_row_reason := observation.no_row_reason;
                 ELSE
@@ -364,6 +398,11 @@ BEGIN
         ELSIF state_number <> ALL (unobserved_numbers) THEN
             unobserved_numbers := unobserved_numbers || state_number;
             unchecked_ids := muster.add_ids(unchecked_ids, (state ->> 'updated_ids')::oid[]);
+            IF index < write_count AND muster.is_plain_state(state, checks_targets) THEN
+                plain_ids := plain_ids || mutation_id;
+                unguarded_ids := CASE WHEN state ? 'guards' THEN unguarded_ids ELSE unguarded_ids || mutation_id END;
+                rowless_ids := CASE WHEN state ? 'rejects_without_changes' THEN rowless_ids || mutation_id ELSE rowless_ids END;
+            END IF;
         END IF;
         decided_count := index;
         EXIT WHEN is_alone;
@@ -391,7 +430,9 @@ BEGIN
     IF NOT is_traced OR NOT is_lost THEN
         unused := muster.mark_push();
         IF records_commit THEN
-            unused := muster.record_device_commit(push_device_id, unchecked_ids, unseen_xids, counted_ids, basis);
+            -- The test below finds a new table if it concerns all writes.
+            unused := muster.record_device_commit(push_device_id, unchecked_ids, unseen_xids,
+                CASE WHEN decided_count = 1 OR column_version IS NULL OR follows_solitary_write THEN counted_ids END, basis);
         END IF;
     END IF;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.

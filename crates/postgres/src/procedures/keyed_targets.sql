@@ -22,7 +22,7 @@ BEGIN
                    LATERAL (SELECT (SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = own.oid AND attname = key::name) OFFSET 0) AS c (column_type)));
 END $$;
 
--- The members `updated_ids`, `updating_count`, `keyed_statements` and `has_static_targets` of a state.
+-- The members `updated_ids`, `updating_count`, `keyed_statements`, `has_static_targets` and `rejects_without_changes` of a state.
 CREATE OR REPLACE FUNCTION muster.describe_updates(statements jsonb, has_code boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
@@ -34,6 +34,7 @@ BEGIN
                     AND statements @> jsonb_build_array(jsonb_build_object('action', 'Delete', 'table', own -> 'table'))) END::text,
             'updating_count', count(*) FILTER (WHERE is_updating),
             'keyed_statements', CASE WHEN bool_or(is_updating AND NOT has_unknown_targets) THEN jsonb_agg(part) END,
+            'rejects_without_changes', nullif(count(*) = 1 AND statements #> '{0,key_count}' = 'null', false),
             'has_static_targets', nullif(bool_and(muster.is_static_target(statement)) FILTER (WHERE is_updating AND NOT has_unknown_targets), false))
         FROM jsonb_array_elements(statements) AS statement, jsonb_to_record(statement) AS part (
                  "table" text, action text, key jsonb, has_unknown_targets boolean, updated jsonb, stored_arguments jsonb, stepped jsonb, conditional jsonb),
@@ -96,7 +97,7 @@ BEGIN
         FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (statement, number), LATERAL (
             SELECT string_agg(argument, ', '), string_agg(replace(quote_ident(key), '%', '%%') || ' = %L', ' AND '),
                    string_agg(format('muster_target.%I = %s::%s', key, argument, argument_type), ' AND ')
-            FROM jsonb_each(nullif(statement -> 'key', 'null')), format('muster_arguments[%s]', value) AS argument,
+            FROM jsonb_each(nullif(statement -> 'key', 'null')), format('muster_arguments[muster_offset + %s]', value) AS argument,
                  muster.find_argument_type(statement, value) AS argument_type
             HAVING bool_and(argument_type IS NOT NULL)) AS keys (argument_list, condition_format, condition)
         WHERE (statement ->> 'action' = 'Delete' OR statement -> 'updated' <> '[]') AND statement -> 'has_unknown_targets' = 'false');
@@ -107,7 +108,8 @@ END $$;
 DO $$
 BEGIN
     EXECUTE format(
-        'CREATE OR REPLACE FUNCTION muster.lock_static_targets(mutation_id bigint, muster_arguments text[]) RETURNS jsonb LANGUAGE plpgsql AS %L',
+        'CREATE OR REPLACE FUNCTION muster.lock_static_targets(mutation_id bigint, muster_arguments text[], muster_offset integer)
+         RETURNS jsonb LANGUAGE plpgsql AS %L',
         concat(E'#variable_conflict use_column\nBEGIN ', (
             SELECT muster.create_dispatch_sql(array_agg(id ORDER BY id), array_agg(muster.create_target_lock_sql(statements) ORDER BY id))
             FROM muster.mutations), ' RETURN ''[]''; END'));

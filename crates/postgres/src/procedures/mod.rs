@@ -166,6 +166,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("dispatch.sql")
         + include_str!("keyed_targets.sql")
         + include_str!("streams.sql")
+        + include_str!("plain_writes.sql")
         + include_str!("apply_push.sql")
         + include_str!("released_push.sql")
 }

@@ -23,8 +23,8 @@ RETURN (SELECT sum(hashtext(concat_ws(' ', attrelid, attnum, atttypid, atttypmod
         FROM pg_attribute JOIN pg_class AS c ON c.oid = attrelid
         WHERE attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'c') AND NOT relispartition AND relpersistence <> 't');
 
--- The result of muster.read_column_version, a text that changes with the code that any table adds to a statement, and
--- whether the application has a deferrable trigger.
+-- The result of muster.read_column_version, a text that changes with the code that any table adds to a statement,
+-- whether the application has a deferrable trigger, and the result of muster.list_counted_tables.
 CREATE OR REPLACE FUNCTION muster.read_table_versions() RETURNS text[] LANGUAGE plpgsql VOLATILE AS $$
 BEGIN
     RETURN ARRAY[muster.read_column_version(), (
@@ -37,7 +37,7 @@ BEGIN
             UNION ALL SELECT polrelid, xmin FROM pg_policy
             UNION ALL SELECT inhrelid, xmin FROM pg_inherits) AS objects (table_id, xmin)
         JOIN pg_class AS c ON c.oid = table_id WHERE table_id >= 16384 AND relpersistence <> 't'),
-        EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal)::text];
+        EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal)::text, muster.list_counted_tables()::text];
 END $$;
 
 -- IMMUTABLE makes the planner evaluate a call once. DDL on a table that the call names as a regclass constant, or on anything

@@ -56,7 +56,7 @@ CREATE OR REPLACE FUNCTION muster.add_ids(ids oid[], new_ids oid[]) RETURNS oid[
 RETURN CASE WHEN ids @> new_ids THEN ids ELSE ids || new_ids END;
 
 -- The relations whose rows a write of the application can change.
-CREATE OR REPLACE FUNCTION muster.list_counted_tables() RETURNS oid[] LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+CREATE OR REPLACE FUNCTION muster.list_counted_tables() RETURNS oid[] LANGUAGE plpgsql AS $$
 BEGIN
     RETURN 'pg_largeobject'::regclass::oid || ARRAY(
         SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence <> 't' AND relnamespace <> 'muster'::regnamespace);
@@ -75,10 +75,10 @@ END $$;
 
 -- Has the result of muster.run_mutation, for a write with `state` that is in doubt, can skip a row, or precedes one that can be in doubt.
 -- `seen_at_us` is NULL without a basis. `counted_ids` is the result of muster.list_counted_tables if only the write's changes matter, and NULL
--- if its reads can too. `has_skip` says that it has recorded a skip.
+-- if its reads can too, and `argument_offset` is then 0. `has_skip` says that it has recorded a skip.
 -- It raises MU105 if it needs a trace, and MU106 if the earlier writes of its transaction must check their targets.
 CREATE OR REPLACE FUNCTION muster.run_observed_mutation(
-    mutation_id bigint, arguments text[], checks jsonb, state jsonb, own_subject text, device uuid, stream uuid, own_sequence bigint,
+    mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, state jsonb, own_subject text, device uuid, stream uuid, own_sequence bigint,
     seen_at_us bigint, counted_ids oid[], checks_targets boolean,
     INOUT unchecked_ids oid[], INOUT unseen_xids xid[], OUT no_row_reason text, OUT has_skip boolean)
 LANGUAGE plpgsql AS $$
@@ -114,8 +114,8 @@ BEGIN
         statements := (SELECT deployed.statements FROM muster.find_mutation(mutation_id) AS deployed);
     END IF;
     targets := CASE WHEN seen_at_us IS NULL OR statements IS NULL THEN '[]'
-                    WHEN state ? 'has_static_targets' AND state -> 'is_outdated' = 'false' THEN muster.lock_static_targets(mutation_id, arguments)
-                    ELSE muster.lock_keyed_targets(statements, arguments) END;
+                    WHEN state ? 'has_static_targets' AND state -> 'is_outdated' = 'false' THEN muster.lock_static_targets(mutation_id, arguments, argument_offset)
+                    ELSE muster.lock_keyed_targets(statements, arguments[argument_offset + 1:]) END;
     FOR index IN 0 .. jsonb_array_length(targets) - 1 LOOP
         target := targets -> index;
         row_xid := target ->> 'row_xid';
@@ -143,7 +143,8 @@ BEGIN
             SELECT ARRAY[pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)] FROM unnest(counted_ids) AS id);
     END IF;
     node_role := current_setting('role');
-    no_row_reason := CASE WHEN checks IS NULL THEN muster.run_mutation(mutation_id, arguments, 0) ELSE muster.run_checked_mutation(mutation_id, arguments, 0, checks, device) END;
+    no_row_reason := CASE WHEN checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offset)
+                          ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offset, checks, device) END;
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     ELSIF state ? 'has_code' THEN
@@ -254,12 +255,14 @@ BEGIN
 END $$;
 
 -- Records the present transaction. A later basis of the device is rarely older than `basis`, and only loses own versions if it is.
+-- Unless `counted_ids` is NULL, the tables that it lacks are new, and count as unchecked.
 CREATE OR REPLACE FUNCTION muster.record_device_commit(device uuid, unchecked_ids oid[], unseen_xids xid[], counted_ids oid[], basis jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    table_ids oid[] := CASE WHEN counted_ids IS NOT NULL THEN (muster.get_table_versions())[4] END;
 BEGIN
-    -- No write has counted its changes of a new table.
-    IF counted_ids IS NOT NULL AND counted_ids <> muster.list_counted_tables() THEN
-        unchecked_ids := unchecked_ids || ARRAY(SELECT unnest(muster.list_counted_tables()) EXCEPT SELECT unnest(counted_ids));
+    IF table_ids <> counted_ids THEN
+        unchecked_ids := unchecked_ids || ARRAY(SELECT unnest(table_ids) EXCEPT SELECT unnest(counted_ids));
     END IF;
     INSERT INTO muster.device_commits VALUES (device, clock_timestamp(), unchecked_ids, unseen_xids) ON CONFLICT DO NOTHING;
     IF random() * 32 < 1 THEN
