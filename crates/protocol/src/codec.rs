@@ -33,7 +33,11 @@ pub fn encode_client_frame(messages: &[ClientMessage]) -> Vec<u8> {
 
 pub fn encode_server_frame(messages: &[ServerMessage]) -> Vec<u8> {
     let version = messages.iter().map(get_server_version).fold(BASE_VERSION, u16::max);
-    encode_frame(version, messages, !matches!(messages.last(), Some(ServerMessage::Piece(_))))
+    let is_compressed = match messages {
+        [ServerMessage::SetData(data)] => crate::sets::is_compressed_message(data),
+        _ => matches!(messages.last(), Some(ServerMessage::Piece(_))),
+    };
+    encode_frame(version, messages, !is_compressed)
 }
 
 /// `size_max` bounds the messages' bytes after decompression.

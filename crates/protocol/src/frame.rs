@@ -71,14 +71,15 @@ pub(crate) fn encode_with_dictionary(messages: &[impl Serialize], dictionary: &[
     [&frame[..HEADER_SIZE - 1], &[ZSTD_WITH_DICTIONARY], &hash, &compressed].concat()
 }
 
-/// Decompresses `frame` if it needs `dictionary`, to at most one byte more than `size_max`.
-pub(crate) fn remove_dictionary<'a>(
+/// Decompresses `frame` if it needs one of `dictionaries`, to at most one byte more than `size_max`.
+pub(crate) fn remove_dictionary<'a, 'b>(
     frame: &'a [u8],
-    dictionary: &[u8],
+    mut dictionaries: impl Iterator<Item = &'b [u8]>,
     size_max: usize,
 ) -> Result<Cow<'a, [u8]>, FrameError> {
     let [low, high, ZSTD_WITH_DICTIONARY, payload @ ..] = frame else { return Ok(frame.into()) };
-    let compressed = (payload.strip_prefix(&xxh3_64(dictionary).to_le_bytes()))
+    let (dictionary, compressed) = dictionaries
+        .find_map(|bytes| Some((bytes, payload.strip_prefix(&xxh3_64(bytes).to_le_bytes())?)))
         .ok_or_else(|| FrameError::Malformed("it needs another dictionary".into()))?;
     let mut output = vec![*low, *high, UNCOMPRESSED];
     zstd::Decoder::with_dictionary(compressed, &to_raw_dictionary(dictionary))

@@ -136,6 +136,16 @@ pub fn encode_set_message(message: &SetMessage, output: &mut Vec<u8>) {
     output[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 
+/// Whether `data` is one `Chunk` or one `Delta`, whose content is compressed.
+pub(crate) fn is_compressed_message(data: &[u8]) -> bool {
+    /// Their indexes in [`SetMessage`].
+    const VARIANTS: [u8; 2] = [1, 2];
+    data.split_first_chunk().is_some_and(|(length, message)| {
+        u32::from_le_bytes(*length) as usize == message.len()
+            && message.first().is_some_and(|variant| VARIANTS.contains(variant))
+    })
+}
+
 /// Reassembles set messages from the pieces of one connection.
 #[derive(Debug, Default)]
 pub struct SetDataDecoder(BytesMut);

@@ -23,6 +23,13 @@ pub struct Dependency {
 }
 
 impl Dependency {
+    /// Says that the next push continues this one, so that both are in the connection's dictionary.
+    /// The nodes of earlier versions take it for a position that applies to no mutation.
+    pub const CONTINUATION: Self = Self {
+        index: u32::MAX,
+        cursor: StreamCursor { stream_id: StreamId([0; 16]), sequence: 0 },
+    };
+
     /// Says that the device showed `position` when it made the mutations from `index` on. No stream
     /// has an id that begins with eight zero bytes, so the nodes of earlier versions ignore it.
     pub fn from_position(index: u32, position: Position) -> Self {

@@ -216,6 +216,16 @@ impl Verdicts {
         self.pair_sequences().all(|(stream, sequence)| sequence >= stream.last_sequence)
     }
 
+    /// The mutations that were decided since the last checkpoint, and those of the backlog that remain.
+    pub fn count_backlog_progress(&self) -> [u64; 2] {
+        self.pair_sequences().fold([0u64, 0u64], |[decided, remaining], (stream, sequence)| {
+            [
+                decided.saturating_add(sequence.saturating_sub(stream.decided_sequence)),
+                remaining.saturating_add(stream.last_sequence.saturating_sub(sequence)),
+            ]
+        })
+    }
+
     pub fn get_sequences(&self) -> Vec<u64> {
         self.pair_sequences().map(|(_, sequence)| sequence).collect()
     }

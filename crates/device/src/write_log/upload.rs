@@ -21,6 +21,12 @@ const PUSH_MUTATION_COUNT_MAX: u64 = 500;
 /// A push ends with the mutation that takes its arguments, or its dependencies and proofs, past this many bytes.
 const PUSH_SIZE_MAX: usize = 256 << 10;
 
+/// The end of a backlog is divided into pushes of this many mutations, so that the database runs one
+/// while the link carries the next (journal/storm-pipeline.md). Each costs a transaction.
+const PIPELINED_MUTATION_COUNT: u64 = 128;
+/// The numbers of remaining mutations for which that saves time.
+const PIPELINED_REMAINDERS: std::ops::RangeInclusive<u64> = 160..=PUSH_MUTATION_COUNT_MAX;
+
 /// A discard omits larger arguments, which exceed the size of an index key.
 const DISCARDED_VALUE_SIZE_MAX: usize = 4 << 10;
 
@@ -150,6 +156,10 @@ impl WriteLog {
         let last_id = (self.streams.get_stream_end(first_id))
             .min(first_id + PUSH_MUTATION_COUNT_MAX - 1)
             .min(if is_replay { end_id.min(decided_id) } else { end_id });
+        let last_id = match !is_replay && self.can_pipeline(first_id, end_id)? {
+            true => last_id.min(first_id + PIPELINED_MUTATION_COUNT - 1),
+            false => last_id,
+        };
         let (mut mutations, mut size) = self.queue.load_push(first_id..=last_id, PUSH_SIZE_MAX)?;
         // A discard changes no row, so it does not wait for the declaration of a restore.
         let discard_count =
@@ -192,6 +202,10 @@ impl WriteLog {
         if !is_replay {
             self.add_bases(ids.clone(), &mut dependencies)?;
         }
+        // It depends only on the push, so that an interrupted upload has the same bytes again.
+        if ids.end - first_id == PIPELINED_MUTATION_COUNT {
+            dependencies.push(Dependency::CONTINUATION);
+        }
         size += added_size + size_of_val(&dependencies[..]);
         let receipts =
             is_replay.then(|| self.queue.load_receipts(first_id, ids.end - 1)).transpose()?;
@@ -206,6 +220,14 @@ impl WriteLog {
             replay: receipts.map(|receipts| Replay { lost_after_us, receipts }),
         };
         Ok((push, size))
+    }
+
+    /// A node checks a mutation against the later ones of its push that were made in an earlier epoch,
+    /// so those stay together.
+    fn can_pipeline(&self, first_id: MutationId, end_id: MutationId) -> Result<bool, Error> {
+        Ok(PIPELINED_REMAINDERS.contains(&(end_id + 1 - first_id))
+            && (self.queue.load_shown_positions(first_id..=end_id)?.iter())
+                .all(|(_, position)| [0, self.push_epoch].contains(&position.epoch)))
     }
 
     /// Adds the basis of each mutation of the push with `ids` that has another than its predecessor.
@@ -278,6 +300,7 @@ impl WriteLog {
             }
             PushReply::OtherEpoch(epoch) => {
                 self.push_epoch = epoch;
+                self.large_push_ends.clear();
                 self.upload.is_push_epoch_ahead = self.upload.checkpoint_epoch != Some(epoch);
                 window.record_other_epoch(now);
                 return None;

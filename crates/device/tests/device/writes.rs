@@ -28,6 +28,19 @@ fn the_first_flight_has_the_queries_and_the_backlog_of_every_stream() {
 }
 
 #[test]
+fn the_end_of_a_backlog_is_divided_unless_it_is_from_an_earlier_epoch() {
+    let mut script = Script::start(&[("stock", &[(1, 900)])]);
+    script.set_online(false);
+    (0..400).for_each(|_| script.take_part(1));
+    let pushes = filter_pushes(script.reconnect());
+    assert_eq!(get_ranges(&pushes), [(1, 128), (129, 128), (257, 144)]);
+    let is_continued = |push: &Push| push.dependencies.contains(&Dependency::CONTINUATION);
+    assert_eq!(Vec::from_iter(pushes.iter().map(is_continued)), [true, true, false]);
+    (0..3).for_each(|_| script.receive(ServerMessage::PushReply(PushReply::OtherEpoch(7))));
+    assert_eq!(get_ranges(&script.take_pushes()), [(1, 400)]);
+}
+
+#[test]
 fn an_unanswered_write_stays_queued_and_visible_for_weeks() {
     let mut script = Script::start(&[("stock", &[(1, 5)])]);
     script.take_part(1);

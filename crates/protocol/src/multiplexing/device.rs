@@ -230,7 +230,7 @@ impl DeviceMultiplexer {
                     subscription_id = piece.subscription_id;
                     if let Some(frame) = self.channel.receive_piece(piece, size_max, now)? {
                         let frame =
-                            remove_dictionary(&frame, self.dictionary.get_bytes(), size_max)?;
+                            remove_dictionary(&frame, self.dictionary.iter_prefixes(), size_max)?;
                         messages.extend(decode_server_frame(&frame, size_max)?);
                     }
                 }

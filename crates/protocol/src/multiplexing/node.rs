@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::frame::encode_with_dictionary;
 use crate::{
-    AttachmentReply, ClientMessage, Digest, FrameError, PartialTransfer, ServerMessage,
+    AttachmentReply, Checkpoint, ClientMessage, Digest, FrameError, PartialTransfer, ServerMessage,
     Subscription, decode_client_frame, encode_server_frame,
 };
 
@@ -197,8 +197,9 @@ impl NodeMultiplexer {
                 }
                 ServerMessage::Checkpoint(checkpoint) => {
                     self.lists.withhold_lists(checkpoint, &mut self.channel);
-                    if get_encoded_size(checkpoint) > self.channel.window.get_piece_size() {
-                        self.send_large_checkpoint(std::mem::take(&mut batch), message);
+                    let size = estimate_checkpoint_size(checkpoint);
+                    if size > self.channel.window.get_piece_size() {
+                        self.send_large_checkpoint(std::mem::take(&mut batch), message, size);
                         continue;
                     }
                     self.lists.record_checkpoint(checkpoint);
@@ -229,10 +230,15 @@ impl NodeMultiplexer {
         self.channel.send_messages(batch);
     }
 
-    /// Sends `batch` and then `checkpoint`, in one frame.
-    fn send_large_checkpoint(&mut self, mut batch: Vec<ServerMessage>, checkpoint: ServerMessage) {
+    /// Sends `batch` and then `checkpoint`, which has about `size` bytes, in one frame.
+    fn send_large_checkpoint(
+        &mut self,
+        mut batch: Vec<ServerMessage>,
+        checkpoint: ServerMessage,
+        size: usize,
+    ) {
         let size_max = self.channel.window.get_checkpoint_size_max();
-        let may_fit = get_encoded_size(&checkpoint) <= COMPRESSION_RATIO_MAX * size_max;
+        let may_fit = size <= COMPRESSION_RATIO_MAX * size_max;
         batch.push(checkpoint);
         let has_dictionary = !self.dictionary.get_bytes().is_empty();
         let encode = || match has_dictionary {
@@ -298,4 +304,10 @@ impl NodeMultiplexer {
     pub fn get_window_size(&self) -> usize {
         self.channel.window.get_size()
     }
+}
+
+/// It measures the updates as rows, because their columns cost as much to measure as to encode.
+fn estimate_checkpoint_size(checkpoint: &Checkpoint) -> usize {
+    let Checkpoint { sequences, rejections, receipts, updates, unchanged, .. } = checkpoint;
+    get_encoded_size(&(sequences, rejections, receipts, updates, unchanged))
 }

@@ -15,6 +15,8 @@ const NOW: Duration = Duration::ZERO;
 struct Connection {
     device: DeviceMultiplexer,
     node: NodeMultiplexer,
+    /// Those of each push.
+    dependencies: Vec<Dependency>,
 }
 
 /// Each has 100 random letters.
@@ -39,7 +41,7 @@ impl Connection {
             previous: None,
             first_sequence: 1,
             mutations: rows.iter().map(create_mutation).collect(),
-            dependencies: Vec::new(),
+            dependencies: self.dependencies.clone(),
             replay: None,
         };
         self.device.send_messages(vec![ClientMessage::Push(push)], NOW);
@@ -100,6 +102,25 @@ fn checkpoint_does_not_repeat_the_values_of_the_first_push() {
         let [size, later_size] = [(); 2].map(|()| connection.send_checkpoint(&rows).unwrap());
         assert!(size * 4 < later_size, "{size} bytes, and {later_size} without the dictionary");
     }
+}
+
+#[test]
+fn continued_pushes_are_the_dictionary_until_each_has_its_reply_and_a_checkpoint() {
+    let (mut connection, rows) = (Connection::default(), create_rows(1, 300));
+    connection.dependencies = vec![Dependency::CONTINUATION];
+    connection.send_push(&rows[..100]);
+    connection.send_push(&rows[100..200]);
+    connection.dependencies.clear();
+    connection.queue_push(&rows[200..]);
+    let frames = Vec::from_iter(std::iter::from_fn(|| connection.device.poll_frame(NOW)));
+    assert!(connection.send_checkpoint(&rows[..100]).unwrap() < 1000, "the device is a push ahead");
+    for frame in frames {
+        let messages = decode_client_frame(&frame, usize::MAX).unwrap();
+        connection.node.receive_messages(messages, usize::MAX, NOW).unwrap();
+    }
+    let sizes =
+        [100..200, 200..300, 200..300].map(|range| connection.send_checkpoint(&rows[range]));
+    assert_eq!(sizes.map(|size| size.unwrap() < 1000), [true, true, false]);
 }
 
 #[test]

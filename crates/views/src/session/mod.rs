@@ -28,6 +28,9 @@ use crate::view::ViewName;
 /// A checkpoint is built in memory. Beyond this size, it leaves its other large updates to the next.
 const CHECKPOINT_BYTES_MAX: usize = 64 << 20;
 const SMALL_UPDATE_BYTES_MAX: usize = 64 << 10;
+/// Uploading and running this many mutations takes about as long as the download of a checkpoint
+/// (journal/storm-pipeline.md).
+const OVERLAPPED_MUTATION_COUNT_MIN: u64 = 96;
 
 pub(crate) struct EngineSession {
     pub verdicts: Verdicts,
@@ -51,6 +54,8 @@ pub(crate) struct EngineSession {
     pacer: Pacer,
     /// Since when a checkpoint has been waiting for a view or for the backlog.
     waiting_since: Option<Duration>,
+    /// Until when checkpoints and large sets wait for the backlog. The first poll sets it.
+    backlog_deadline: Option<Duration>,
 }
 
 impl EngineSession {
@@ -68,6 +73,7 @@ impl EngineSession {
             unacknowledged: VecDeque::new(),
             pacer: Pacer::default(),
             waiting_since: None,
+            backlog_deadline: None,
         }
     }
 
@@ -221,12 +227,21 @@ impl EngineSession {
             return (Some(checkpoint), Some(now));
         }
 
+        self.backlog_deadline.get_or_insert(now + options.checkpoint_timeout);
+        let backlog_deadline = self.get_backlog_deadline(now);
+        if let Some(deadline) = backlog_deadline
+            && !self.can_overlap_backlog(options)
+        {
+            self.waiting_since.get_or_insert(now);
+            self.paced_until = deadline;
+            return (None, Some(deadline));
+        }
         let paced_at = self.pacer.get_due_time(
             (self.get_change_scope(registry), self.phase),
             activity,
             options,
         );
-        if now < paced_at && !self.is_urgent(registry) {
+        if now < paced_at && backlog_deadline.is_none() && !self.is_urgent(registry) {
             self.paced_until = paced_at;
             return (None, Some(paced_at));
         }
@@ -252,7 +267,21 @@ impl EngineSession {
                 self.waiting_since = None;
             }
         }
-        (checkpoint, has_postponed.then_some(now))
+        (checkpoint, has_postponed.then_some(now).or(backlog_deadline))
+    }
+
+    /// The end of the wait for the backlog, while that lasts.
+    fn get_backlog_deadline(&self, now: Duration) -> Option<Duration> {
+        self.backlog_deadline.filter(|&end| now < end && !self.verdicts.is_backlog_decided())
+    }
+
+    /// Whether the link can carry a checkpoint while the rest of the backlog arrives and runs. The
+    /// device stores it together with the last one, which must not wait for an acknowledgement.
+    fn can_overlap_backlog(&self, options: &EngineOptions) -> bool {
+        let [decided_count, remaining_count] = self.verdicts.count_backlog_progress();
+        remaining_count >= OVERLAPPED_MUTATION_COUNT_MIN
+            && (!self.pacer.has_sent() || decided_count >= OVERLAPPED_MUTATION_COUNT_MIN)
+            && self.unacknowledged.len() + 1 < options.unacknowledged_count_max
     }
 
     /// The message that must precede a checkpoint at `position`, if a link position has changed.
@@ -324,9 +353,6 @@ impl EngineSession {
     /// How long the checkpoint waits for what is missing, so that the lists move together. It does not
     /// wait again for a list that an earlier one has left behind.
     fn get_timeout(&self, is_ready: &[bool], options: &EngineOptions) -> Option<Duration> {
-        if !self.pacer.has_sent() && !self.verdicts.is_backlog_decided() {
-            return Some(options.checkpoint_timeout);
-        }
         let has_confirmed = self.has_confirmed_list();
         let unready = self.subscriptions.iter().zip(is_ready).filter(|(_, is_ready)| !**is_ready);
         let timeouts = unready.filter_map(|(subscription, _)| match subscription.base {

@@ -24,6 +24,7 @@ impl EngineSession {
             || !self.pacer.has_sent()
             || self.verdicts.refresh(registry).is_none()
             || self.verdicts.has_changes()
+            || self.get_backlog_deadline(registry.now).is_some()
         {
             return;
         }

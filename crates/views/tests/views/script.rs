@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_plan::{QueryPlan, Value};
+use muster_plan::{QualifiedName, QueryPlan, Type, Value};
 use muster_protocol::{Checkpoint, DeviceId, Position, ServerMessage, StreamId, StreamState};
 use muster_stream::*;
 use muster_views::*;
@@ -70,9 +70,35 @@ impl Script {
 
     /// The device has one write that is never decided.
     pub fn connect_with_backlog(&mut self, session: SessionId, region: i64) {
+        self.connect_with_writes(session, region, 1);
+    }
+
+    pub fn connect_with_writes(&mut self, session: SessionId, region: i64, last_sequence: u64) {
         let stream =
-            StreamState { stream_id: StreamId([1; 16]), decided_sequence: 0, last_sequence: 1 };
+            StreamState { stream_id: StreamId([1; 16]), decided_sequence: 0, last_sequence };
         self.open_session(session, region, vec![stream]);
+    }
+
+    /// Decides the mutations after `previous_sequence` up to `sequence`, in the stream of the backlogs.
+    pub fn decide_writes(&mut self, previous_sequence: i64, sequence: i64) {
+        let columns = [
+            ("subject", Type::Text(None)),
+            ("device_id", Type::Uuid),
+            ("stream_id", Type::Uuid),
+            ("sequence", Type::Int8),
+            ("decisions", Type::Array(Type::Int8.into())),
+        ];
+        let relation = Arc::new(Relation {
+            name: QualifiedName::new("muster", "write_streams"),
+            columns: columns.into_iter().map(|(name, item)| (name.into(), Some(item))).collect(),
+        });
+        let [old, new] = [previous_sequence, sequence].map(|sequence| {
+            let [device_id, stream_id] = [[0; 16], [1; 16]].map(Value::Uuid);
+            let subject = Value::Text("subject".into());
+            (sequence > 0)
+                .then(|| vec![subject, device_id, stream_id, Value::Int(sequence), Value::Null])
+        });
+        self.commit(vec![Change::Row { relation, old, new }], None);
     }
 
     fn open_session(&mut self, session: SessionId, region: i64, streams: Vec<StreamState>) {

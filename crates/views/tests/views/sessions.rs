@@ -110,6 +110,21 @@ fn an_undecided_backlog_delays_only_the_first_checkpoint() {
 }
 
 #[test]
+fn checkpoints_overlap_a_long_backlog_and_leave_room_for_the_last() {
+    let mut script = Script::new(EngineOptions::default());
+    script.connect_with_writes(1, 1, 600);
+    script.run_for(SECOND / 10);
+    for [previous, sequence] in [[0, 10], [10, 128], [128, 256], [256, 384], [384, 590], [590, 600]]
+    {
+        script.move_site(sequence, 1);
+        script.decide_writes(previous, sequence);
+        script.run_for(SECOND / 20);
+    }
+    let sequences = script.take_checkpoints().into_iter().map(|(_, item)| item.sequences[0]);
+    assert_eq!(Vec::from_iter(sequences), [0, 128, 256, 600]);
+}
+
+#[test]
 fn every_subscriber_of_a_large_list_resumes_with_a_delta() {
     const DEVICE_COUNT: u64 = 300;
     let mut script = Script::new(EngineOptions::default());
