@@ -359,6 +359,13 @@ impl Queue {
         Ok((mutations, size))
     }
 
+    /// The bytes of the encoded parameters of `ids`.
+    pub fn measure_parameters(&self, ids: RangeInclusive<MutationId>) -> Result<usize, Error> {
+        let sql = "SELECT total(length(parameters)) FROM mutations WHERE id BETWEEN ? AND ?";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        Ok(statement.query_row(ids.into_inner(), |row| row.get::<_, f64>(0))? as usize)
+    }
+
     /// Every mutation up to this one has expired.
     pub fn get_expired_id(&self) -> Result<MutationId, Error> {
         let sql = "SELECT coalesce((SELECT min(id) - 1 FROM mutations), decided_id) FROM device";

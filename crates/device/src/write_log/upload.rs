@@ -27,6 +27,10 @@ const PIPELINED_MUTATION_COUNT: u64 = 128;
 /// The numbers of remaining mutations for which that saves time.
 const PIPELINED_REMAINDERS: std::ops::RangeInclusive<u64> = 160..=PUSH_MUTATION_COUNT_MAX;
 
+/// Later pushes with more bytes of arguments would wait for acknowledgements, which a slow downlink
+/// delays further with each checkpoint.
+const PIPELINED_SIZE_MAX: usize = 64 << 10;
+
 /// A discard omits larger arguments, which exceed the size of an index key.
 const DISCARDED_VALUE_SIZE_MAX: usize = 4 << 10;
 
@@ -222,10 +226,13 @@ impl WriteLog {
         Ok((push, size))
     }
 
+    /// Whether the push from `first_id` is cut short, in a backlog that ends at `end_id`.
     /// A node checks a mutation against the later ones of its push that were made in an earlier epoch,
     /// so those stay together.
     fn can_pipeline(&self, first_id: MutationId, end_id: MutationId) -> Result<bool, Error> {
+        let later_ids = first_id + PIPELINED_MUTATION_COUNT..=end_id;
         Ok(PIPELINED_REMAINDERS.contains(&(end_id + 1 - first_id))
+            && self.queue.measure_parameters(later_ids)? <= PIPELINED_SIZE_MAX
             && (self.queue.load_shown_positions(first_id..=end_id)?.iter())
                 .all(|(_, position)| [0, self.push_epoch].contains(&position.epoch)))
     }
