@@ -28,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::operations::waits::count_blocked_devices;
 use crate::partitions::Partitions;
 use crate::placement::{Directory, Router};
+use crate::process::cpu_set::CPU_SET;
 use crate::receipts::ReceiptKey;
 use crate::registry::{NodeStatus, Revocations};
 use crate::released_history::check_hold;
@@ -218,6 +219,7 @@ impl Node {
             undeclared_restore_device_count,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             problem: self.find_problem().map(str::to_owned),
+            cpu_set_id: CPU_SET.as_ref().map(|cpu_set| cpu_set.id.clone()),
             session_count: self.metrics.sessions.get() as usize,
             view_count: engine.view_count,
             view_memory_bytes: engine.memory_bytes,

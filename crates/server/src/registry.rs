@@ -44,6 +44,8 @@ pub struct NodeStatus {
     pub version: String,
     /// Why the node refuses devices, if it does.
     pub problem: Option<String>,
+    /// Equal for nodes that share the same cores.
+    pub cpu_set_id: Option<String>,
     pub session_count: usize,
     pub view_count: usize,
     pub view_memory_bytes: usize,

@@ -30,6 +30,8 @@ pub(crate) struct Directory {
     claims: HashMap<u64, ClaimCounts>,
     /// The subjects of each partition, by role.
     loads: [Vec<usize>; 2],
+    /// New groups go only to this many partitions.
+    used_partition_count: usize,
 }
 
 struct Subject {
@@ -58,7 +60,13 @@ impl Directory {
             groups: HashMap::default(),
             claims: HashMap::default(),
             loads: [vec![0; partition_count], vec![0; partition_count]],
+            used_partition_count: partition_count,
         }
+    }
+
+    /// Gives new groups only to the first `count` partitions. Subjects keep theirs.
+    pub fn limit_partitions(&mut self, count: usize) {
+        self.used_partition_count = count.clamp(1, self.loads[0].len());
     }
 
     pub fn get_subject_count(&self) -> usize {
@@ -125,13 +133,14 @@ impl Directory {
 
     /// The least loaded partition of the subject's group, or of all if the group must be split.
     fn choose_partition(&self, groups: &[Group], loads: &[usize]) -> usize {
-        let least_loaded = (0..loads.len()).min_by_key(|&index| loads[index]).unwrap_or(0);
+        let used_count = self.used_partition_count;
+        let least_loaded = (0..used_count).min_by_key(|&index| loads[index]).unwrap_or(0);
         let claim = self.find_placement_claim();
         let group = groups.iter().find(|group| Some(group.claim) == claim);
         let partitions = group.map_or(&[][..], |group| &self.groups[group].partitions);
         let best = partitions.iter().min_by_key(|&&(index, count)| (loads[index], Reverse(count)));
         let Some(&(partition, _)) = best else { return least_loaded };
-        let mean_load = loads.iter().sum::<usize>() as f64 / loads.len() as f64;
+        let mean_load = loads.iter().sum::<usize>() as f64 / used_count as f64;
         let assigned_count: usize = partitions.iter().map(|(_, count)| count).sum();
         let must_split = loads[partition] as f64 > mean_load * LOAD_FACTOR_MAX
             && assigned_count >= partitions.len() * SUBJECTS_PER_COPY_MIN
@@ -222,6 +231,20 @@ mod tests {
     #[test]
     fn subjects_of_a_single_group_use_every_partition() {
         assert_balanced(&assign_fleet(|_| 0, Instant::now()).0);
+    }
+
+    #[test]
+    fn limit_on_the_partitions_applies_only_to_new_groups() {
+        let (mut directory, now) = (Directory::new(PARTITION_COUNT), Instant::now());
+        let assign_regions = |directory: &mut Directory, regions: std::ops::Range<i64>| {
+            BTreeSet::from_iter(regions.map(|region| {
+                directory.assign_partition(&create_profile(region, 20 * region), Role::First, now)
+            }))
+        };
+        assert_eq!(assign_regions(&mut directory, 0..16).len(), PARTITION_COUNT);
+        directory.limit_partitions(2);
+        assert_eq!(assign_regions(&mut directory, 16..32), BTreeSet::from([0, 1]));
+        assert_eq!(assign_regions(&mut directory, 0..16).len(), PARTITION_COUNT);
     }
 
     #[test]

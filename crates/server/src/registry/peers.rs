@@ -1,5 +1,5 @@
-//! What a node concludes from the other nodes: its part of the database's connections, and where
-//! its devices would be better off.
+//! What a node concludes from the other nodes: its part of the database's connections and of its
+//! machine's cores, and where its devices would be better off.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,6 +12,7 @@ use super::POLL_INTERVAL;
 use crate::ServerError;
 use crate::connections::session::lock;
 use crate::node::{Node, STREAM_LOST};
+use crate::process::cpu_set::CPU_SET;
 
 /// Below this lag a node is up to date. It is half of the lag at which a link counts as slow, so that
 /// nodes with similar lags all keep their devices.
@@ -33,14 +34,22 @@ pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
     let sql = "SELECT (SELECT count(*) FROM muster.nodes
                        WHERE url <> $1 AND renewed_at > now() - interval '15 seconds'),
                       current_setting('max_connections')::bigint,
-                      bool_or(is_ready AND (status ->> 'stream_lag_ms')::bigint < $2) IS TRUE
+                      bool_or(is_ready AND (status ->> 'stream_lag_ms')::bigint < $2) IS TRUE,
+                      count(*) FILTER (WHERE status ->> 'cpu_set_id' = $3)
                FROM muster.live_nodes WHERE url <> $1";
     let lag_ms = NORMAL_LAG.as_millis() as i64;
-    let parameters = [(&node.url as _, Type::TEXT), (&lag_ms as _, Type::INT8)];
+    let cpu_set_id = CPU_SET.as_ref().map(|cpu_set| &cpu_set.id);
+    let parameters =
+        [(&node.url as _, Type::TEXT), (&lag_ms as _, Type::INT8), (&cpu_set_id as _, Type::TEXT)];
     let row = node.control.query(sql, &parameters).await?.remove(0);
     let [peer_count, max_connections] = [0, 1].map(|index| row.get::<_, i64>(index) as usize);
     node.database.set_shard_size(ShardSize { node_count: peer_count + 1, max_connections });
     node.database.set_device_count(node.metrics.sessions.get() as usize);
+    // Each partition that has views tests every change, so nodes on the same cores use one per core in all.
+    if let (Some(cpu_set), None) = (&*CPU_SET, node.config.limits.partition_count) {
+        let node_count = row.get::<_, i64>(3) as usize + 1;
+        lock(&node.directory).limit_partitions(cpu_set.core_count.div_ceil(node_count));
+    }
 
     let statistics = node.database.get_statistics();
     let is_slow = match node.is_behind_peers.load(Ordering::Relaxed) {
