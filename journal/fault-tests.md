@@ -443,7 +443,7 @@ Two such conflicts in a row still reject the write. The test is `transient_confl
 | Four lists were `current` at an age of 7 s, on a starved device host | Only the client's task ended that status | A Rust `Subscription` now also ends it when it is read. The simulator reads events, which are still late while that task gets no CPU, so the same run would fail again |
 | A needless `dependency_rejected` after a key's move | The new shard has no time for a position of the old one, so every earlier rejection counts as unknown, and every row as unseen. No failover is needed. The outside check found a second cause, so which one the original run had is unknown | Open: `key_move_rejects_write_after_reported_rejection.py`. Copying the times would not suffice, since the moved rows have the copy's commit time |
 | A node on a healthy relay keeps its devices on a slow link | It has no evidence (`slow-failures.md`) | Open: `relay_subscriber_ignores_slow_database_link.py` |
-| New sessions escape the push limit | Their first transaction outlasts the limit's timeout. With the 400 ms each that `failure-at-peak.md` suggests, a model admits more than the limit's own test allows. That it caused the failover's delay is still inferred | Open: `transactions_of_new_sessions_stay_within_the_limit` |
+| New sessions escape the push limit | Their first transaction outlasts the limit's timeout. With the 400 ms each that `failure-at-peak.md` suggests, a model admits more than the limit's own test allows. That it caused the failover's delay is still inferred | [Fixed](bugs/new-sessions-escaped-the-push-limit.md) |
 
 A reader that has seen a result expire needs an event if a heartbeat then renews it, or the mobile SDKs would keep `stale`. An empty notification would have been the smallest change, but
 programs index its first change. The client repeats the result instead.

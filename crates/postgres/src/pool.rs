@@ -76,6 +76,8 @@ pub(crate) struct DatabaseSession {
     pub epoch: u64,
     /// That of the backend.
     pub process_id: i32,
+    /// The writes that pushes have offered to it.
+    pub write_count: usize,
     /// False once a result is abandoned, since the next statement would wait for the rest of it.
     pub is_reusable: bool,
     statements: HashMap<String, Statement>,
@@ -106,6 +108,7 @@ impl DatabaseSession {
             connection: connection.into(),
             epoch,
             process_id,
+            write_count: 0,
             is_reusable: true,
             statements: HashMap::default(),
             has_application_path: false,

@@ -193,6 +193,31 @@ impl<T> Queue<T> {
         let queue = DeviceQueue { backlogs, key_wait_count: 0, arrival_number };
         self.devices.insert(device.clone(), queue);
         self.schedule_device(device);
+        self.check_invariants();
+    }
+
+    /// Only a debug build checks them.
+    fn check_invariants(&self) {
+        debug_assert_eq!(
+            self.ready_devices.iter().map(BTreeSet::len).sum::<usize>()
+                + self.waiters_by_key.values().map(Vec::len).sum::<usize>()
+                + self.reservation.as_ref().map_or(0, |reservation| 1 + reservation.waiters.len())
+                + self.running_counts.iter().sum::<usize>(),
+            self.devices.len(),
+            "the ready, waiting, reserved and running devices differ from `devices`"
+        );
+        debug_assert!(
+            self.write_count >= self.devices.len()
+                && self.devices.is_empty() == (self.write_count == 0),
+            "write_count is {} for {} devices",
+            self.write_count,
+            self.devices.len()
+        );
+        debug_assert!(
+            self.running_counts.iter().any(|&count| count > 0)
+                || self.waiters_by_key.is_empty() && self.long_write_count == 0,
+            "waiters_by_key or long_write_count is not empty although no transaction runs"
+        );
     }
 
     fn schedule_device(&mut self, device: DeviceKey) {
@@ -246,11 +271,14 @@ impl<T> Queue<T> {
         let queue = self.devices.get_mut(&device)?;
         queue.key_wait_count = 0;
         let transaction = Transaction { backlog: queue.backlogs.pop_front()?, class };
-        let keys = transaction.get_lock_keys().iter();
-        self.waiters_by_key.extend(keys.map(|&key| (key, Vec::new())));
+        for &key in transaction.get_lock_keys() {
+            let waiters = self.waiters_by_key.insert(key, Vec::new());
+            debug_assert!(waiters.is_none(), "two running transactions have the lock key {key}");
+        }
         self.running_counts[class as usize] += 1;
         self.long_write_count += transaction.count_long_writes();
         self.throttled_transaction_count += u64::from(class == Class::Long && is_throttled);
+        self.check_invariants();
         Some(transaction)
     }
 
@@ -328,6 +356,7 @@ impl<T> Queue<T> {
             }
         };
         self.schedule_device(device);
+        self.check_invariants();
         answer
     }
 }

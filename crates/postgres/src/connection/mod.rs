@@ -20,10 +20,12 @@ use pgwire_replication::PgWireError;
 use pgwire_replication::tls::rustls::maybe_upgrade_to_tls;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::tls::NoTlsStream;
+use tokio_postgres::{AsyncMessage, Client, NoTls};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::configuration::Configuration;
@@ -45,6 +47,8 @@ const APPLICATION_NAME: &str = "muster";
 const DIRECT_OPTION: &str = "-c muster.is_direct=on";
 /// Muster's statements assume this level, and a standby refuses every statement under `serializable`.
 const ISOLATION_OPTION: &str = r"-c default_transaction_isolation=read\ committed";
+/// That of the notice with which `muster.push_writes` begins its commit.
+const COMMIT_START_SQLSTATE: &str = "MU200";
 const WAL_TIMELINE_SQL: &str =
     "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint";
 /// For Aurora, which has no WAL files and never two primaries. It lags after a promotion.
@@ -62,6 +66,8 @@ pub(crate) struct Connection {
     pub local_ip: IpAddr,
     pub message_limit: Arc<MessageLimit>,
     pub traffic: Arc<Traffic>,
+    /// Wakes its waiters when the server sends [`COMMIT_START_SQLSTATE`].
+    pub commit_start: Arc<Notify>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -75,6 +81,24 @@ impl Connection {
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+/// Does the I/O of a connection until it ends.
+async fn drive_connection(
+    mut connection: tokio_postgres::Connection<impl Socket, NoTlsStream>,
+    commit_start: Arc<Notify>,
+) {
+    while let Some(message) = std::future::poll_fn(|cx| connection.poll_message(cx)).await {
+        match message {
+            Ok(AsyncMessage::Notice(notice)) if notice.code().code() == COMMIT_START_SQLSTATE => {
+                commit_start.notify_waiters();
+            }
+            Ok(_) => {}
+            Err(error) => {
+                return tracing::debug!(error = %Error::from(error), "a database connection ended");
+            }
+        }
+    }
+}
 
 /// A server that is not in recovery.
 pub(crate) struct Candidate {
@@ -191,16 +215,14 @@ impl Connector {
                 _ => error.into(),
             }
         })?;
-        let task = tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(error = %Error::from(error), "a database connection ended");
-            }
-        });
+        let commit_start = Arc::new(Notify::new());
+        let task = tokio::spawn(drive_connection(connection, commit_start.clone()));
         Ok(Connection {
             client,
             local_ip,
             message_limit,
             traffic,
+            commit_start,
             task: AbortOnDropHandle::new(task),
         })
     }

@@ -491,6 +491,10 @@ BEGIN
         PERFORM muster.release_session_state();
         checks[1] := coalesce(checks[1], '{}')::jsonb || '{"checks_targets": true}';
     END LOOP;
+    -- The node starts another backlog while this one waits for the WAL and the standbys. The server sends INFO at once, whatever client_min_messages is.
+    IF cardinality($10) > 1 THEN
+        RAISE INFO 'the commit begins' USING ERRCODE = 'MU200';
+    END IF;
     COMMIT;
 END $$;
 

@@ -2,18 +2,20 @@
 
 mod call;
 mod conditions;
+mod dispatch;
 mod request;
 mod warm_up;
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
 use muster_plan::Catalog;
 pub use muster_writes::PushOutcome;
 use muster_writes::{
-    Attempts, ConcurrencyLimit, Execution, Limits, NextStep, Queue, TransactionResult,
+    Attempts, ConcurrencyLimit, Limits, NextStep, Progress, Queue, TransactionResult,
 };
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
@@ -35,7 +37,9 @@ const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// push, which is retried, gives way to the application's own transaction.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
-const THROTTLE_INTERVAL: Duration = Duration::from_millis(25);
+/// A session's first writes also fill its caches. With their times as its baseline, the concurrency limit
+/// would take a later wait for a core for normal, and admit ever more new sessions.
+const WARM_WRITE_COUNT: usize = 128;
 
 /// A push with the sender of its outcome.
 struct Job {
@@ -46,7 +50,7 @@ struct Job {
 type Transaction = muster_writes::Transaction<Job>;
 
 /// The most lock keys of one transaction. PostgreSQL's lock table has `max_locks_per_transaction` entries
-/// per connection, and pushes use a third of a node's connections.
+/// per connection, and pushes use at most a third of `max_connections`.
 pub(crate) async fn read_key_count_max(client: &Client) -> Result<usize, Error> {
     let sql = "SELECT 3 * current_setting('max_locks_per_transaction')::bigint";
     Ok(client.query_one(sql, &[]).await?.get::<_, i64>(0) as usize)
@@ -54,22 +58,39 @@ pub(crate) async fn read_key_count_max(client: &Client) -> Result<usize, Error> 
 
 pub(crate) struct Pusher {
     shared: Arc<Shared>,
-    _workers: JoinSet<()>,
+    _tasks: JoinSet<()>,
+}
+
+struct State {
+    queue: Queue<Job>,
+    concurrency_limit: ConcurrencyLimit,
+}
+
+impl State {
+    fn new(limits: Limits) -> Self {
+        Self { queue: Queue::new(limits), concurrency_limit: ConcurrencyLimit::default() }
+    }
 }
 
 struct Shared {
     options: Options,
+    scheduler: Arc<Scheduler>,
     pool: Pool,
     primary: watch::Receiver<Primary>,
     stream: StreamHandle,
-    queue: Mutex<Queue<Job>>,
-    /// It is locked before `queue`.
-    concurrency_limit: Mutex<ConcurrencyLimit>,
+    state: Mutex<State>,
     /// The mutations that ran none of the application's code when they last ran.
     plain_mutation_ids: Mutex<HashSet<i64>>,
     device_count: AtomicUsize,
     start_time: Instant,
     work_available: Notify,
+}
+
+impl Shared {
+    /// The dispatcher replaces a state that a panic has poisoned, and runs nothing from it.
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Pusher {
@@ -81,7 +102,11 @@ impl Pusher {
         options: &Options,
         key_count_max: usize,
     ) -> Self {
-        let connection_count = options.push_connection_count.max(1);
+        let limits = Limits {
+            transaction_count_max: options.push_connection_count.max(1),
+            write_count_max: options.push_transaction_size_max.max(1),
+            key_count_max,
+        };
         let commit_mode = if options.has_pipelined_commits { "off" } else { "on" };
         let settings = format!(
             "SET lock_timeout = {}; SET synchronous_commit = {commit_mode}",
@@ -90,30 +115,26 @@ impl Pusher {
         let shared = Arc::new(Shared {
             options: options.clone(),
             primary,
+            scheduler: scheduler.clone(),
             pool: scheduler.create_pool(Class::Write, STATEMENT_TIMEOUT, &settings),
             stream,
-            queue: Mutex::new(Queue::new(Limits {
-                transaction_count_max: connection_count,
-                write_count_max: options.push_transaction_size_max.max(1),
-                key_count_max,
-            })),
-            concurrency_limit: Mutex::default(),
+            state: State::new(limits).into(),
             plain_mutation_ids: Mutex::default(),
             device_count: 0.into(),
             start_time: Instant::now(),
             work_available: Notify::new(),
         });
-        let mut workers =
-            JoinSet::from_iter((0..connection_count).map(|_| run_worker(shared.clone())));
-        workers.spawn(warm_up::keep_sessions_warm(shared.clone(), catalogs));
-        Self { shared, _workers: workers }
+        let mut tasks = JoinSet::new();
+        tasks.spawn(dispatch::supervise_dispatcher(shared.clone(), limits));
+        tasks.spawn(warm_up::keep_sessions_warm(shared.clone(), catalogs));
+        Self { shared, _tasks: tasks }
     }
 
     pub fn push(&self, request: PushRequest) -> impl Future<Output = PushOutcome> + Send + use<> {
         let (reply, outcome) = oneshot::channel();
         let push = request.create_push(self.shared.start_time, |request| Job { request, reply });
         let request = &push.payload.request;
-        let mut queue = self.shared.queue.lock().unwrap();
+        let queue = &mut self.shared.lock_state().queue;
         let count_max = self.shared.options.queued_mutation_count_max;
         let end_sequence = request.first_sequence.checked_add(request.mutations.len() as u64);
         let epoch = self.shared.primary.borrow().epoch;
@@ -131,7 +152,7 @@ impl Pusher {
         } else {
             queue.add_push(push);
             self.shared.work_available.notify_one();
-            PushOutcome::Retry("the database handle is closed".to_owned())
+            PushOutcome::Retry("the node has dropped its queue of pushes".to_owned())
         };
         async move { outcome.await.unwrap_or(refusal) }
     }
@@ -141,7 +162,7 @@ impl Pusher {
     }
 
     pub fn get_throttled_push_count(&self) -> u64 {
-        self.shared.queue.lock().unwrap().get_throttled_transaction_count()
+        self.shared.lock_state().queue.get_throttled_transaction_count()
     }
 
     pub fn has_backlogs(&self) -> bool {
@@ -149,7 +170,7 @@ impl Pusher {
     }
 
     pub fn get_queued_mutation_count(&self) -> usize {
-        self.shared.queue.lock().unwrap().get_write_count()
+        self.shared.lock_state().queue.get_write_count()
     }
 }
 
@@ -164,6 +185,8 @@ async fn run_attempts(
     let is_serializable = transaction.is_serializable() || session.has_snapshot_isolation;
     let mut attempts = Attempts::new(transaction.get_range().len(), is_serializable);
     let mut cancels_lock_waits = false;
+    let is_warm = session.write_count >= WARM_WRITE_COUNT;
+    session.write_count += transaction.get_range().len();
     loop {
         if cancels_lock_waits {
             // A cancellation can arrive after its statement has ended.
@@ -175,6 +198,10 @@ async fn run_attempts(
         let error = tokio::select! {
             result = call.run(session, &attempts, &shared.plain_mutation_ids) => match result {
                 Err(error) => error,
+                Ok(TransactionResult::Committed(progress)) if !is_warm => {
+                    let progress = Progress { execution_time: None, ..progress };
+                    return Ok(TransactionResult::Committed(progress));
+                }
                 result => return result,
             },
             never = cancellation, if cancels_lock_waits => match never {},
@@ -194,15 +221,31 @@ async fn run_attempts(
     }
 }
 
-async fn run_transaction(shared: &Shared, transaction: &Transaction) -> TransactionResult {
+/// Calls `end_execution`, if there is one, when the transaction begins its commit or is blocked.
+async fn run_transaction(
+    shared: &Shared,
+    transaction: &Transaction,
+    end_execution: Option<impl FnOnce()>,
+) -> TransactionResult {
     let request = &transaction.get_payload().request;
     let run = async move |session: &mut DatabaseSession, lease: &Lease| {
         lease.set_time_slice(transaction.get_time_slice());
         // A session's epoch never changes, so the transaction runs in the one that is checked.
-        match request.epoch.is_none_or(|expected| expected == session.epoch) {
-            true => run_attempts(shared, transaction, session).await,
-            false => Ok(TransactionResult::Ended(PushOutcome::OtherEpoch(session.epoch))),
+        if request.epoch.is_some_and(|expected| expected != session.epoch) {
+            return Ok(TransactionResult::Ended(PushOutcome::OtherEpoch(session.epoch)));
         }
+        let (connection, process_id) = (session.get_connection().clone(), session.process_id);
+        let commit_start = connection.commit_start.notified();
+        let mut attempts = pin!(run_attempts(shared, transaction, session));
+        if let Some(end_execution) = end_execution {
+            tokio::select! {
+                biased;
+                result = &mut attempts => return result,
+                () = commit_start => end_execution(),
+                () = shared.pool.wait_until_blocked(process_id) => end_execution(),
+            }
+        }
+        attempts.await
     };
     match shared.pool.run(transaction.get_scheduling_class(), run).await {
         Ok(result) => result,
@@ -213,78 +256,5 @@ async fn run_transaction(shared: &Shared, transaction: &Transaction) -> Transact
             TransactionResult::Failed(muster_writes::Failure { wait_code: None, reason, detail })
         }
         Err(error) => TransactionResult::Ended(PushOutcome::Retry(error.to_redacted_string())),
-    }
-}
-
-fn get_unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-fn get_execution(transaction: &Transaction, result: &TransactionResult) -> Option<Execution> {
-    let TransactionResult::Committed(progress) = result else { return None };
-    let first_sequence =
-        transaction.get_payload().request.first_sequence + transaction.get_range().start as u64;
-    let write_count = (progress.sequence + 1).saturating_sub(first_sequence) as usize;
-    Some(Execution { write_count, duration: progress.execution_time? })
-}
-
-async fn run_worker(shared: Arc<Shared>) {
-    loop {
-        // A refused push would come back after a backoff, and not when the new primary is there.
-        while shared.stream.is_primary_missing() {
-            tokio::time::sleep(THROTTLE_INTERVAL).await;
-        }
-        // A push that waits for its commit already keeps pace with the disks and the standbys.
-        // Counting their latency too would slow long backlogs for as long as one is slow.
-        let lag = match shared.options.has_pipelined_commits {
-            true => shared.stream.get_release_lag(),
-            false => shared.stream.get_decoding_lag(),
-        };
-        let is_throttled = lag >= shared.options.push_stream_lag_max;
-        let connection_count = shared.pool.get_size();
-        let (transaction, admission, has_long_room) = {
-            let mut limit = shared.concurrency_limit.lock().unwrap();
-            let (mut queue, now) = (shared.queue.lock().unwrap(), get_unix_time());
-            let has_long_room = limit.has_room(now);
-            queue.set_transaction_count_max(connection_count);
-            queue.set_has_long_room(has_long_room);
-            let transaction = queue.take_transaction(is_throttled);
-            let admission = (transaction.as_ref().filter(|transaction| transaction.is_long())).map(
-                |transaction| {
-                    let queue_time =
-                        shared.start_time.elapsed().saturating_sub(transaction.get_arrival_time());
-                    limit.add_transaction(transaction.get_range().len(), queue_time, now)
-                },
-            );
-            (transaction, admission, has_long_room)
-        };
-        let Some(transaction) = transaction else {
-            tokio::select! {
-                () = shared.work_available.notified() => {}
-                () = tokio::time::sleep(THROTTLE_INTERVAL), if is_throttled || !has_long_room => {}
-            }
-            continue;
-        };
-        // Another worker may find work too.
-        shared.work_available.notify_one();
-        let result = run_transaction(&shared, &transaction).await;
-        if let Some(admission) = admission {
-            let execution = get_execution(&transaction, &result);
-            shared.concurrency_limit.lock().unwrap().remove_transaction(
-                admission,
-                execution,
-                get_unix_time(),
-            );
-        }
-        if shared.options.has_pipelined_commits {
-            shared.stream.request_flush();
-        }
-        let answer = shared.queue.lock().unwrap().finish_transaction(transaction, result);
-        if let Some((Job { request, reply }, outcome)) = answer {
-            if let PushOutcome::Retry(error) = &outcome {
-                tracing::warn!(error, subject = ?request.subject, "a push must be retried");
-            }
-            let _ = reply.send(outcome);
-        }
     }
 }

@@ -30,9 +30,8 @@ pub(super) async fn keep_sessions_warm(
     let (mut session_count, mut generation) = (0, 0);
     loop {
         tokio::time::sleep(INTERVAL).await;
-        // Pushes warm the sessions themselves, and one connection stays free for the next.
-        if shared.queue.lock().unwrap().get_write_count() > 0 || shared.stream.is_primary_missing()
-        {
+        // Pushes warm the sessions themselves.
+        if shared.lock_state().queue.get_write_count() > 0 || shared.stream.is_primary_missing() {
             continue;
         }
         // One more session per round leaves the cores to the reads of a node that has just started or reconnected.
@@ -41,7 +40,7 @@ pub(super) async fn keep_sessions_warm(
             session_count = 0;
         }
         session_count = (shared.device_count.load(Ordering::Relaxed) / DEVICE_COUNT_PER_SESSION)
-            .min(shared.pool.get_size() - 1)
+            .min(shared.pool.get_size())
             .min(session_count + 1);
         let Some(catalog) = catalogs.borrow().last().cloned() else { continue };
         let ids = Vec::from_iter(catalog.mutations.iter().map(|plan| get_mutation_id(plan)));

@@ -44,11 +44,26 @@ impl Limits {
     }
 }
 
-/// The limits of each [`super::Class`], in that order.
-pub(super) fn divide_budget(options: &Options, shard: ShardSize) -> [Limits; 3] {
+/// The connections of one node, for reads and pushes together.
+pub(super) fn get_share(options: &Options, shard: ShardSize) -> usize {
     let default_count = DEFAULT_CONNECTION_COUNT_MAX.min(shard.max_connections / 2);
-    let share = options.shard_connection_count.unwrap_or(default_count) / shard.node_count.max(1);
-    let write_count = (share * 2 / 5).max(SIZE_MIN).min(options.push_connection_count.max(1));
+    options.shard_connection_count.unwrap_or(default_count) / shard.node_count.max(1)
+}
+
+/// The limits of each [`super::Class`], in that order. Pushes get `requested_write_count` connections,
+/// but at least two fifths of the node's share and at most three quarters.
+pub(super) fn divide_budget(
+    options: &Options,
+    shard: ShardSize,
+    requested_write_count: usize,
+) -> [Limits; 3] {
+    let share = get_share(options, shard);
+    // `read_key_count_max` gives each push the lock table entries of three connections.
+    let write_count = requested_write_count
+        .min(share.saturating_sub((share / 4).max(SIZE_MIN)))
+        .min(shard.max_connections / 3 / shard.node_count.max(1))
+        .max((share * 2 / 5).max(SIZE_MIN))
+        .min(options.push_connection_count.max(1));
     let reads = Limits {
         size: options.fetch_connection_count + options.scan_connection_count + OTHER_READ_COUNT,
         // An engine has one more slow fetch in flight, which makes the others take turns.
@@ -75,11 +90,14 @@ mod tests {
     fn nodes_stay_within_the_budget_and_keep_a_connection_for_quick_statements() {
         let options = Options { push_connection_count: 64, ..Options::new("") };
         for (max_connections, budget) in [(40, 20), (100, 50), (300, 80), (5000, 80)] {
-            for node_count in 1..=64 {
-                let [reads, writes, _] =
-                    divide_budget(&options, ShardSize { node_count, max_connections });
+            for (node_count, requested_count) in
+                (1..=64).flat_map(|node_count| [0, 5, 1000].map(|count| (node_count, count)))
+            {
+                let shard = ShardSize { node_count, max_connections };
+                let [reads, writes, _] = divide_budget(&options, shard, requested_count);
                 let total = node_count * (reads.size + writes.size);
                 assert!(total <= budget.max(4 * node_count), "{node_count} nodes have {total}");
+                assert!(node_count * writes.size <= (max_connections / 3).max(2 * node_count));
                 for limits in [reads, writes] {
                     assert!(limits.get_long_count() < limits.size, "{limits:?}");
                     assert!((1..limits.size).contains(&limits.slow_count), "{limits:?}");

@@ -19,7 +19,7 @@ use tokio_postgres::error::SqlState;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::budget::ShardSize;
-use self::budget::{Limits, divide_budget};
+use self::budget::{Limits, divide_budget, get_share};
 use self::monitor::Monitor;
 pub(crate) use self::pool::{Pool, Request};
 use self::queue::{Queue, Share, StatementId};
@@ -35,7 +35,10 @@ const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// and holds them. A refused one would return after its device's backoff, and not with the new primary.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The statements of one class share connections. Neither reads nor writes can take the other's.
+/// Pushes keep the connections that they have requested for this long, because new sessions are costly.
+const WRITE_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The statements of one class share connections. A session never changes its class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
     Read,
@@ -78,11 +81,21 @@ impl ClassState {
     }
 }
 
+/// What decides the connections of each class.
+struct Demand {
+    shard: ShardSize,
+    /// The largest count of [`Scheduler::request_write_connections`] that has not expired.
+    write_count: usize,
+    write_count_deadline: Instant,
+}
+
 pub(crate) struct Scheduler {
     connector: Arc<Connector>,
     primary: watch::Receiver<Primary>,
     options: Options,
     pub monitor: Monitor,
+    /// It is locked before any of `classes`.
+    demand: Mutex<Demand>,
     classes: [Mutex<ClassState>; 3],
     /// Runs the connections of [`Class::Read`], in place of the runtime of whoever opens one.
     pub read_runtime: OnceLock<Handle>,
@@ -94,7 +107,8 @@ impl Scheduler {
         primary: watch::Receiver<Primary>,
         options: &Options,
     ) -> Arc<Self> {
-        let budgets = divide_budget(options, ShardSize { node_count: 1, max_connections: 1000 });
+        let shard = ShardSize { node_count: 1, max_connections: 1000 };
+        let budgets = divide_budget(options, shard, 0);
         let create_state = |budget| ClassState {
             budget,
             queue: Queue::new(budget),
@@ -108,6 +122,7 @@ impl Scheduler {
             primary,
             options: options.clone(),
             monitor: Monitor::default(),
+            demand: Demand { shard, write_count: 0, write_count_deadline: Instant::now() }.into(),
             classes: budgets.map(|budget| create_state(budget).into()),
             read_runtime: OnceLock::new(),
         })
@@ -115,11 +130,44 @@ impl Scheduler {
 
     /// Call it periodically. It closes the idle connections beyond the node's new part.
     pub fn set_shard_size(&self, shard: ShardSize) {
-        for (state, budget) in self.classes.iter().zip(divide_budget(&self.options, shard)) {
-            let (mut state, now) = (state.lock().unwrap(), Instant::now());
+        let (mut demand, now) = (self.demand.lock().unwrap(), Instant::now());
+        demand.shard = shard;
+        if demand.write_count_deadline <= now {
+            // Pushes that wait for a stalled standby still have their connections.
+            let running_count = self.lock_class(Class::Write).queue.count_all_running();
+            demand.write_count = demand.write_count.min(running_count);
+        }
+        self.update_budgets(&demand, now);
+        self.classes.iter().for_each(|state| state.lock().unwrap().queue.remove_old_accounts(now));
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.demand.lock().unwrap().shard.node_count
+    }
+
+    /// Raises the connections of [`Class::Write`] towards `count`, with those that no read uses or waits for.
+    pub fn request_write_connections(&self, count: usize) {
+        let (mut demand, now) = (self.demand.lock().unwrap(), Instant::now());
+        let write_count = self.lock_class(Class::Write).budget.size;
+        // A smaller count also renews a request, so that one peak does not close sessions that are in use.
+        if count > divide_budget(&self.options, demand.shard, 0)[Class::Write as usize].size {
+            demand.write_count_deadline = now + WRITE_REQUEST_LIFETIME;
+        }
+        if count > write_count {
+            let read_count = self.lock_class(Class::Read).queue.count_statements();
+            let unused_count = get_share(&self.options, demand.shard).saturating_sub(read_count);
+            demand.write_count = demand.write_count.max(count.min(unused_count));
+            self.update_budgets(&demand, now);
+        }
+    }
+
+    /// Reads come first, so they close their idle connections before pushes open more.
+    fn update_budgets(&self, demand: &Demand, now: Instant) {
+        let budgets = divide_budget(&self.options, demand.shard, demand.write_count);
+        for (state, budget) in self.classes.iter().zip(budgets) {
+            let mut state = state.lock().unwrap();
             state.budget = budget;
             state.update_limits(now);
-            state.queue.remove_old_accounts(now);
         }
     }
 
@@ -284,13 +332,12 @@ impl Drop for Lease {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::future::{Either, select};
+    use futures_util::future::{Either, join_all, select};
 
     use super::*;
 
-    #[tokio::test]
-    async fn push_waits_a_bounded_time_for_a_primary_that_is_down_and_a_read_does_not() {
-        // It is bound and does not listen, so it refuses connections.
+    /// The socket is bound and does not listen, so the primary refuses connections.
+    fn create_scheduler() -> (Arc<Scheduler>, watch::Sender<Primary>, tokio::net::TcpSocket) {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("postgresql://user@{}/name", socket.local_addr().unwrap());
@@ -298,7 +345,42 @@ mod tests {
         let (endpoint, database_id) = (connector.endpoints[0].clone(), Default::default());
         let primary =
             watch::Sender::new(Primary { endpoint, database_id, epoch: 1, generation: 0 });
-        let scheduler = Scheduler::new(connector, primary.subscribe(), &Options::new(&url));
+        (Scheduler::new(connector, primary.subscribe(), &Options::new(&url)), primary, socket)
+    }
+
+    #[tokio::test]
+    async fn pushes_borrow_only_unused_read_connections_and_return_them() {
+        let (scheduler, _primary, _socket) = create_scheduler();
+        let shard = ShardSize { node_count: 4, max_connections: 500 };
+        let get_sizes =
+            || [Class::Read, Class::Write].map(|class| scheduler.lock_class(class).budget.size);
+        let acquire_leases = |class, count| {
+            let request = Request::new(SchedulingClass::Single);
+            let scheduler = &scheduler;
+            join_all((0..count).map(move |_| scheduler.acquire_lease(class, Share::Quick, request)))
+        };
+        scheduler.set_shard_size(shard);
+        assert_eq!(get_sizes(), [12, 8]);
+        let reads = acquire_leases(Class::Read, 10).await;
+        scheduler.request_write_connections(100);
+        assert_eq!(get_sizes(), [10, 10]);
+        drop(reads);
+        scheduler.request_write_connections(100);
+        scheduler.set_shard_size(shard);
+        assert_eq!(get_sizes(), [5, 15]);
+
+        let writes = acquire_leases(Class::Write, 13).await;
+        scheduler.demand.lock().unwrap().write_count_deadline = Instant::now();
+        scheduler.set_shard_size(shard);
+        assert_eq!(get_sizes(), [7, 13]);
+        drop(writes);
+        scheduler.set_shard_size(shard);
+        assert_eq!(get_sizes(), [12, 8]);
+    }
+
+    #[tokio::test]
+    async fn push_waits_a_bounded_time_for_a_primary_that_is_down_and_a_read_does_not() {
+        let (scheduler, _primary, _socket) = create_scheduler();
         let run = async |class| {
             let pool = scheduler.create_pool(class, OUTAGE_TIMEOUT, "");
             pool.run(SchedulingClass::Single, async |_, _| Ok(())).await.unwrap_err()

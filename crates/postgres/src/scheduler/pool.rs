@@ -237,6 +237,19 @@ impl Pool {
         }
     }
 
+    /// Returns when the backend has neither worked nor read in two samples in a row.
+    pub async fn wait_until_blocked(&self, process_id: i32) {
+        let mut blocked_count = 0;
+        while blocked_count < 2 {
+            sleep(SAMPLE_INTERVAL).await;
+            let since = Instant::now() - SAMPLE_INTERVAL / 2;
+            blocked_count = match self.scheduler.monitor.get_activity(process_id, since).await {
+                Some(Activity::Working | Activity::Reading) => 0,
+                _ => blocked_count + 1,
+            };
+        }
+    }
+
     /// Runs `statement`, and estimates for how long the backend has executed it. An interval counts only if a sample
     /// finds the backend active, so neither a paused server nor a slow link adds to the time.
     pub async fn measure_execution<T>(

@@ -165,6 +165,15 @@ impl Queue {
         self.iter_running(share).count()
     }
 
+    pub fn count_all_running(&self) -> usize {
+        self.running.len()
+    }
+
+    /// The running and the waiting ones.
+    pub fn count_statements(&self) -> usize {
+        self.running.len() + self.waiting.iter().map(BTreeMap::len).sum::<usize>()
+    }
+
     pub fn count_waiting(&self, share: Share) -> usize {
         self.waiting[share as usize].len()
     }

@@ -11,6 +11,7 @@ mod open_transactions;
 mod proxy;
 mod push;
 mod push_bindings;
+mod push_commit_waits;
 mod push_conditions;
 mod push_declarations;
 mod push_differential;
