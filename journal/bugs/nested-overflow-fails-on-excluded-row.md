@@ -1,4 +1,4 @@
-# An overflow in a nested condition fails a re-executed query
+# An overflow in a nested condition failed a re-executed query
 
 **Found by** the model that fixed [the other failing conditions](reexecuted-query-fails-on-excluded-row.md).
 
@@ -7,7 +7,18 @@ query fails with `a value is out of range`.
 
 **Cause.** Only the conditions of the outermost WHERE can be moved after the joins. The text of a view is not part of the statement.
 
-**Open.** Refusing `+`, `-`, `*` and numeric casts there, as the check does for a division or a parse, would refuse most views with a date or a
-total. A fix must inline the view, and keep its owner's privileges.
+**Fix.** A deployment stores a second statement, which a node runs after an overflow. It inlines the views, and replaces each such table by a materialized WITH query
+of the rows that the statement's own equalities connect with a claim. No condition can reach another row then. The first run's error is not shown.
 
-**Test.** `nested_overflow_fails_on_excluded_row.py` is expected to fail.
+| Considered | Why not |
+|---|---|
+| Refusing `+`, `-`, `*` and numeric casts there | It would refuse most views with a date or a total. |
+| Moving the condition to the outermost WHERE | It does not work for an outer join, a subquery test or a grouping, and needs the view's text mapped to its tree. |
+| Computing in `numeric` | It needs that mapping too, changes a division, and does nothing for dates. |
+| Always running the second statement | A materialized query takes no further condition and no index, so ordinary queries would be slower. |
+
+**Cost.** While such a row exists, each run is two. Nothing otherwise.
+
+**Open** under `policies of:`, where an inlined view would lose its owner's privileges, and in [a few other forms](../../docs/reexecuted-queries.md#access).
+
+**Test.** `nested_overflow_fails_on_excluded_row.py`, and 12 forms in `reexecution_guard_cases.py`. `nested_overflow_fails_query_under_role.py` is expected to fail.

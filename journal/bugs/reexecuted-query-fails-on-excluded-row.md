@@ -11,6 +11,6 @@ copies of those would not do, since it lacks the joins inside a view. Any other 
 refused unless its table is restricted by itself.
 
 **Cost.** No index serves a moved condition, and its query sorts all rows that the others allow. A new refusal. [An
-overflow](nested-overflow-fails-on-excluded-row.md) in a nested condition is still open.
+overflow](nested-overflow-fails-on-excluded-row.md) in a nested condition needed another fix.
 
 **Test.** `reexecuted_query_fails_on_excluded_row.py`, and `reexecution_guard_cases.py`.

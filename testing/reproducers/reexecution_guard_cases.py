@@ -18,6 +18,9 @@ CREATE VIEW project_items AS SELECT i.*, p.owner_id, p.name, i.amount / i.quanti
 CREATE VIEW costly_items AS SELECT * FROM items WHERE amount / quantity > 10;
 CREATE VIEW project_prices AS SELECT project_id, sum(amount / quantity)::int AS price FROM items GROUP BY project_id;
 CREATE VIEW guarded_prices AS SELECT project_id, sum(amount / nullif(quantity, 0))::int AS price FROM items WHERE lower(code) <> '' GROUP BY project_id;
+CREATE VIEW large_items AS SELECT * FROM items WHERE amount * 2 > 100;
+CREATE VIEW "Late items" (item_id, parent_id) AS SELECT id, project_id FROM large_items WHERE due_at + interval '2 days' > '2030-01-01';
+CREATE VIEW project_totals AS SELECT project_id, sum(amount * 2)::int AS total FROM items GROUP BY project_id;
 CREATE FUNCTION parse_code(text) RETURNS int IMMUTABLE LANGUAGE plpgsql COST 1 AS $$ BEGIN RETURN $1::int; END $$;
 ANALYZE;
 """
@@ -46,6 +49,24 @@ ACCEPTED_QUERIES = [
     f"SELECT id, price FROM projects JOIN guarded_prices ON project_id = id WHERE {OWN} ORDER BY id",
     f"WITH prices AS (SELECT p.id, sum(amount / quantity)::int AS price FROM {JOIN} WHERE {OWN} GROUP BY p.id) SELECT id FROM prices ORDER BY price, id",
 ]
+LARGE = "amount * 2 > 100"
+OVERFLOWING_QUERIES = [
+    f"SELECT i.id FROM projects p JOIN large_items i ON i.project_id = p.id WHERE {OWN} ORDER BY due_at, i.id LIMIT 7",
+    f'SELECT item_id FROM projects JOIN "Late items" ON parent_id = id WHERE {OWN} ORDER BY item_id',
+    f"SELECT p.id, count(i.id)::int AS item_count FROM projects p LEFT JOIN large_items i ON i.project_id = p.id WHERE {OWN} GROUP BY p.id ORDER BY p.id",
+    f"SELECT id, total FROM projects JOIN project_totals ON project_id = id WHERE {OWN} ORDER BY id",
+    f"SELECT i.id FROM {JOIN} AND {LARGE} WHERE {OWN} AND 100 / quantity > 1 ORDER BY due_at, i.id",
+    f"SELECT id FROM projects p WHERE {OWN} AND EXISTS (SELECT FROM large_items WHERE project_id = p.id AND id > 190) ORDER BY id",
+    f"SELECT id FROM projects p WHERE {OWN} AND NOT EXISTS (SELECT FROM large_items WHERE project_id = p.id AND id > 190) ORDER BY id",
+    f"SELECT id FROM large_items WHERE project_id IN (SELECT id FROM projects WHERE {OWN}) ORDER BY id",
+    f"SELECT n.id FROM notes n JOIN large_items i ON i.id = item_id JOIN projects p ON p.id = project_id WHERE {OWN} ORDER BY n.id",
+    f"""SELECT i.id, (SELECT count(*)::int FROM items other WHERE other.project_id = i.project_id) AS item_count
+        FROM projects p JOIN large_items i ON i.project_id = p.id WHERE {OWN} ORDER BY i.id""",
+    f"""SELECT i.id FROM projects p JOIN (SELECT id, project_id FROM large_items UNION SELECT -id, project_id FROM items) AS i ON i.project_id = p.id
+        WHERE {OWN} ORDER BY i.id""",
+    f"""SELECT i.id, rank::int FROM projects p JOIN (SELECT *, rank() OVER (PARTITION BY project_id ORDER BY id) FROM large_items) AS i ON i.project_id = p.id
+        WHERE {OWN} ORDER BY i.id""",
+]
 REFUSED_QUERIES = [
     *map(GROUPED_SQL.format, ["format(code, id)", "format('%I', code)", "jsonb_build_object(code, 1)::text", "split_part(code, '-', quantity)"]),
     f"SELECT i.id FROM projects p JOIN costly_items i ON i.project_id = p.id WHERE {OWN}",
@@ -57,8 +78,16 @@ REFUSED_QUERIES = [
 
 
 def accepted_queries_equal_postgres(cluster, has_trigger):
+    check_results(cluster, has_trigger, ACCEPTED_QUERIES)
+
+
+def nested_overflows_fail_no_query(cluster, has_trigger):
+    check_results(cluster, has_trigger, OVERFLOWING_QUERIES)
+
+
+def check_results(cluster, has_trigger, queries):
     cluster.access = ACCESS
-    cluster.start(SCHEMA, {f"query{index}": sql for index, sql in enumerate(ACCEPTED_QUERIES)}, {})
+    cluster.start(SCHEMA, {f"query{index}": sql for index, sql in enumerate(queries)}, {})
     select_sql = "SELECT coalesce(json_agg(result), '[]') FROM ({}) AS result"
     expected_rows = {name: parse_json(cluster.run_sql(select_sql.format(sql.replace(":auth_owner_id", "1")))) for name, sql in cluster.queries.items()}
     cluster.run_sql(POISON_SQL if has_trigger else "SELECT")
@@ -81,4 +110,4 @@ def unprotected_queries_are_refused(cluster, has_trigger):
         require_promise("could fail on a row of public.items" in str(refusal), f"{sql} gives {refusal}")
 
 
-run_cases(accepted_queries_equal_postgres, unprotected_queries_are_refused)
+run_cases(accepted_queries_equal_postgres, nested_overflows_fail_no_query, unprotected_queries_are_refused)

@@ -29,6 +29,8 @@ const HEADER_SQL: &str = "
            ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version)),
            (SELECT max(deployment)::bigint FROM muster.catalogs)";
 const SETTINGS_SQL: &str = "SELECT count(pg_catalog.set_config(name, value, true)) FROM unnest($1, $2) AS settings (name, value)";
+const OVERFLOW_CODES: [SqlState; 2] =
+    [SqlState::NUMERIC_VALUE_OUT_OF_RANGE, SqlState::DATETIME_FIELD_OVERFLOW];
 const COUNTERS_SQL: &str = "SELECT muster.read_access_counters()::text";
 /// A table that the transaction has read, and that is not among the names `$1`. The rollback of a subtransaction releases
 /// its locks, so a table also counts if it was scanned since [`COUNTERS_SQL`] has returned `$2`.
@@ -54,10 +56,24 @@ pub(crate) async fn run_reexecution(
         adaptations.get_executable(&request.plan).is_ok_and(|item| item.has_hidden_reads);
     let cancellation = pool.cancel_next_lock_wait(session.process_id, LOCK_TIMEOUT);
     let run = async {
-        let result = run_transaction(session, request, adaptations).await;
-        let Err(Error::UnrecordedTable(_)) = result else { return result };
-        session.get_client().batch_execute(RECORD_SQL).await?;
-        run_transaction(session, request, adaptations).await
+        let mut result = run_transaction(session, request, adaptations, false).await;
+        if let Err(Error::UnrecordedTable(_)) = result {
+            session.get_client().batch_execute(RECORD_SQL).await?;
+            result = run_transaction(session, request, adaptations, false).await;
+        }
+        let code = result.as_ref().err().and_then(Error::get_code);
+        if !code.is_some_and(|code| OVERFLOW_CODES.contains(code))
+            || adaptations.get_executable(&request.plan)?.prefiltered_sql.is_none()
+        {
+            return result;
+        }
+        match run_transaction(session, request, adaptations, true).await {
+            // A WITH query has no primary key and no row type, which the statement can need.
+            Err(error) if error.get_code().is_some_and(|code| code.code().starts_with("42")) => {
+                result
+            }
+            prefiltered => prefiltered,
+        }
     };
     let result = tokio::select! {
         result = run => result,
@@ -77,6 +93,7 @@ async fn run_transaction(
     session: &mut DatabaseSession,
     request: &FetchRequest,
     adaptations: &Adaptations,
+    is_prefiltered: bool,
 ) -> Result<FetchResult, Error> {
     let facts_statement = session.prepare(Dependencies::get_facts_sql()).await?;
     let version_statement = session.prepare(Dependencies::get_version_sql()).await?;
@@ -107,7 +124,7 @@ async fn run_transaction(
             (&settings.1 as _, PostgresType::TEXT_ARRAY),
         ];
         client.query_typed(SETTINGS_SQL, &arguments).await?;
-        let rows = read_rows(client, request, executable).await?;
+        let rows = read_rows(client, request, executable, is_prefiltered).await?;
         check_hidden_reads(client, plan, executable, counters).await?;
         Ok(FetchResult { epoch: session.epoch, snapshot, slices: vec![rows] })
     };
@@ -244,6 +261,7 @@ async fn read_rows(
     client: &Client,
     request: &FetchRequest,
     executable: &ExecutableQuery,
+    is_prefiltered: bool,
 ) -> Result<Vec<Vec<Value>>, Error> {
     let (plan, values) =
         (&request.plan, &request.slices[0].parameters[..executable.parameter_count]);
@@ -257,7 +275,9 @@ async fn read_rows(
         .zip(&plan.parameters)
         .map(|(value, item)| (value.to_postgres_text(&item.value_type), PostgresType::TEXT));
     let limit = request.row_limit.map_or_else(|| "ALL".into(), |count| count.to_string());
-    let sql = format!("{} LIMIT {limit}", executable.sql);
+    let sql =
+        executable.prefiltered_sql.as_ref().filter(|_| is_prefiltered).unwrap_or(&executable.sql);
+    let sql = format!("{sql} LIMIT {limit}");
     let mut stream = std::pin::pin!(client.query_typed_raw(&sql, Vec::from_iter(arguments)).await?);
     let (mut rows, mut byte_count) = (Vec::new(), 0);
     let column_count = plan.get_output_columns().len();

@@ -1,7 +1,8 @@
 //! Keeps an expression that can fail away from the rows that the token may not read.
 //!
 //! PostgreSQL evaluates a condition as soon as it has its columns, also before the join that restricts them. Such a
-//! condition of the outermost WHERE is *deferred* until all others hold. Any other needs a table that is restricted by itself.
+//! condition of the outermost WHERE is *deferred* until all others hold. Any other needs a table that is restricted by itself,
+//! unless it can only overflow, which `prefilters` handles.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -56,6 +57,8 @@ pub(super) struct Guards {
     failures: Vec<Failure>,
     /// The relations that PostgreSQL looks up for one row of an outer query.
     correlated_relations: BTreeSet<usize>,
+    /// The relations on whose rows an operation can overflow.
+    pub overflow_relations: BTreeSet<usize>,
     /// By conjunct of the outermost WHERE.
     pub is_deferred: Vec<bool>,
 }
@@ -154,6 +157,8 @@ impl<'t> Translator<'_, 't> {
         let is_exposed = |failure: &&Failure| !self.exempt_relations.contains(&failure.relation);
         if !scope.context.is_in_policy {
             self.guards.failures.extend(value.failures.iter().filter(is_exposed).cloned());
+            let overflows = value.failures.iter().filter(|failure| failure.is_overflow);
+            self.guards.overflow_relations.extend(overflows.map(|failure| failure.relation));
         }
     }
 
@@ -249,7 +254,7 @@ impl<'t> Translator<'_, 't> {
     }
 
     /// Whether PostgreSQL's scan of `relation` has a condition on a claim, or a role decides about all its rows.
-    fn has_own_restriction(&self, relation: usize, root: &Block) -> bool {
+    pub fn has_own_restriction(&self, relation: usize, root: &Block) -> bool {
         let blocks =
             self.blocks.iter().chain([root]).filter(|block| block.relations.contains(&relation));
         let joined = self.relations[relation].left_join.iter().flatten();

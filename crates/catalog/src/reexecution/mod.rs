@@ -6,6 +6,7 @@
 mod calls;
 mod dependencies;
 mod guards;
+mod prefilters;
 mod renewal;
 mod resolution;
 mod set_operations;
@@ -42,6 +43,9 @@ pub struct ExecutableQuery {
     /// It takes the plan's first `parameter_count` parameters as texts, and returns the plan's result columns. If the
     /// query has a LIMIT, it returns one more row, and that limit as a further column.
     pub sql: String,
+    /// It equals `sql` and is slower, but overflows on no row that a join with a claim excludes.
+    #[serde(default)]
+    pub prefiltered_sql: Option<String>,
     pub parameter_count: usize,
     /// The name and the value of each setting that the result can depend on.
     pub settings: Vec<(String, String)>,
@@ -157,6 +161,11 @@ fn compile_statement<'a>(
     let failure_check = translator.check_failures(annotations, &root);
     let sql = guards::defer_conditions(&resolved.sql, query, &translator.guards.is_deferred)
         .ok_or_else(|| translator.refuse_form())?;
+    let prefiltered_sql =
+        translator.create_prefilters(&root, statement_parameters.len()).map(|prefilters| {
+            let select = create_executable_sql(resolved, &prefilters.replace_names(&sql), &indexes);
+            format!("{} {select}", cast_placeholders(resolved, &prefilters.format_clause()))
+        });
     let mut dependencies = resolved.dependencies.clone();
     dependencies.retain_columns(translator.used_columns.iter().flat_map(|(&relation, columns)| {
         let table = translator.relations[relation].table;
@@ -207,6 +216,7 @@ fn compile_statement<'a>(
     };
     let executable = ExecutableQuery {
         sql: create_executable_sql(resolved, &sql, &indexes),
+        prefiltered_sql,
         parameter_count: statement_parameters.len(),
         settings: resolved.settings.clone(),
         dependencies,
@@ -260,8 +270,8 @@ fn get_device_type(value_type: &Type) -> Type {
     }
 }
 
-/// It returns the result columns `indexes` of `sql`. A projection keeps the order of its subquery.
-fn create_executable_sql(resolved: &ResolvedStatement, sql: &str, indexes: &[usize]) -> String {
+/// Casts each parameter of `sql` from a text to its type.
+fn cast_placeholders(resolved: &ResolvedStatement, sql: &str) -> String {
     let (mut body, mut start) = (String::new(), 0);
     for (token, range) in tokenize(sql).0 {
         if let Token::Placeholder(text) = &token.token
@@ -272,7 +282,12 @@ fn create_executable_sql(resolved: &ResolvedStatement, sql: &str, indexes: &[usi
             start = range.end;
         }
     }
-    body += &sql[start..];
+    body + &sql[start..]
+}
+
+/// It returns the result columns `indexes` of `sql`. A projection keeps the order of its subquery.
+fn create_executable_sql(resolved: &ResolvedStatement, sql: &str, indexes: &[usize]) -> String {
+    let mut body = cast_placeholders(resolved, sql);
     let limit_column = find_limit(&body).map_or_else(String::new, |start| {
         // A larger result fails anyway.
         let limit = format!("least(CAST({} AS bigint), 1000000)", &body[start..]);

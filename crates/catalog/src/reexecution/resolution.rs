@@ -38,6 +38,7 @@ const RELATIONS_SQL: &str = "
     SELECT c.oid, nspname::text, relname::text,
            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum) AS column_names,
            (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1' AND relkind = 'v') AS view,
+           CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END AS view_sql,
            {is_invoker} AS is_invoker, relowner,
            ({has_policies}) IS TRUE AS has_policies, has_any_column_privilege(r.oid, c.oid, 'SELECT') IS TRUE AS is_readable,
            ARRAY(SELECT polqual::text {policies} AND polpermissive ORDER BY polname) AS permissive_policies,
@@ -88,6 +89,8 @@ pub(super) struct ResolvedRelation {
     /// By attribute number, from 1 on.
     pub column_names: Vec<Name>,
     pub view: Option<Tree>,
+    /// Printed like [`ResolvedStatement::sql`].
+    pub view_sql: Option<String>,
     /// It is a view whose tables are read with the privileges and policies of the current role.
     pub is_invoker: bool,
     pub owner_id: u32,
@@ -328,6 +331,7 @@ impl ResolvedStatement {
                     .map(Name::from)
                     .collect(),
                 view: view.flatten(),
+                view_sql: row.get("view_sql"),
                 is_invoker: row.get("is_invoker"),
                 owner_id: row.get("relowner"),
                 owner_policies: BTreeMap::new(),
