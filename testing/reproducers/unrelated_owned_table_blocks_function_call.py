@@ -1,7 +1,5 @@
 """P1: a function call under `policies of:` is applied, although its role owns an unrelated table with row-level security.
 
-Cause: `muster.assume_role` (crates/postgres/src/procedures/argument_types.sql) makes a call wait if the policies of any table in the
-database do not apply to the role. `muster deploy` accepts the application, and no deployment ends the wait.
 Control: another role owns the unrelated table.
 """
 
@@ -31,4 +29,4 @@ def check(cluster, has_trigger):
     device.assert_no_rejection()
 
 
-run_reproducer(check, known_failure="the write of a fresh deployment waits")
+run_reproducer(check)

@@ -91,12 +91,15 @@ DO $$ BEGIN
 END $$;
 
 -- Changes to a mutation's role and returns the previous one. The mutation waits while the role is missing, or a table
--- that only policies restrict has none in force.
+-- that only policies restrict has none in force. If a function of it may use such a table, the role stays as it is,
+-- the result is NULL, and the caller must repeat itself through muster.run_observed_mutation.
 CREATE OR REPLACE FUNCTION muster.assume_role(policy_role jsonb) RETURNS text LANGUAGE plpgsql STRICT AS $$
 DECLARE
     previous_role text := current_setting('role');
     table_name text;
     secured_names name[] := CASE WHEN policy_role -> 'has_calls' = 'true' THEN muster.list_secured_tables() END;
+    previous_security text := current_setting('row_security');
+    table_ids oid[];
 BEGIN
     IF to_regrole(quote_ident(policy_role ->> 'name')) IS NULL THEN
         RAISE 'role % of the mutation does not exist', policy_role ->> 'name' USING ERRCODE = 'MU101';
@@ -109,20 +112,53 @@ BEGIN
         END IF;
     END LOOP;
     -- A function can use any table on which the role has a privilege.
-    IF secured_names IS NOT NULL THEN
-        SELECT format('%I.%I', nspname, relname) INTO table_name
+    IF secured_names IS NOT NULL AND coalesce(current_setting('muster.observed_tables', true), '') = '' THEN
+        SELECT array_agg(c.oid) INTO table_ids
         FROM generate_series(1, array_length(secured_names, 1)) AS index
         JOIN pg_namespace AS n ON nspname = secured_names[index][1]
         JOIN pg_class AS c ON (relname, relnamespace) = (secured_names[index][2], n.oid)
         WHERE CASE WHEN NOT row_security_active(c.oid) THEN
-            has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(c.oid, 'DELETE') END
-        LIMIT 1;
-        IF FOUND THEN
-            RAISE 'the policies of % do not apply to role %, and a function of the mutation may use that table', table_name, current_user
-            USING ERRCODE = 'MU101';
+            has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE') OR has_table_privilege(c.oid, 'DELETE') END;
+        IF table_ids IS NOT NULL THEN
+            PERFORM set_config('muster.observed_tables', table_ids::text, true),
+                    set_config('role', previous_role, true), set_config('row_security', previous_security, true);
+            RETURN NULL;
         END IF;
     END IF;
     RETURN previous_role;
+END $$;
+
+-- Makes the write wait if it has used one of `table_ids` since `old_counters`. A rollback releases locks, and keeps the counts.
+CREATE OR REPLACE FUNCTION muster.refuse_observed_tables(table_ids oid[], old_counters jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    table_name text;
+BEGIN
+    WITH RECURSIVE members (root_id, id) AS (
+        SELECT own, own FROM unnest(table_ids) AS own UNION SELECT root_id, inhrelid FROM members JOIN pg_inherits ON inhparent = id)
+    SELECT muster.format_relation(root_id) INTO table_name FROM members WHERE id IN (
+        SELECT table_id FROM muster.list_accesses(old_counters) UNION ALL SELECT relation FROM pg_locks WHERE pid = pg_backend_pid());
+    IF FOUND THEN
+        RAISE 'a function of the mutation uses %, whose policies do not apply to its role', table_name USING ERRCODE = 'MU101';
+    END IF;
+END $$;
+
+-- Runs `call_sql`, which has the other parameters as $1 and $2, after muster.assume_role has returned NULL. Neither its
+-- result nor its error counts if it has used a table without that table's policies.
+CREATE OR REPLACE FUNCTION muster.run_observed_mutation(call_sql text, arguments text[], assumptions jsonb)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    table_ids oid[] := current_setting('muster.observed_tables');
+    old_counters jsonb := muster.read_access_counters();
+    result text;
+BEGIN
+    BEGIN
+        EXECUTE call_sql INTO result USING arguments, assumptions;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+        PERFORM muster.refuse_observed_tables(table_ids, old_counters);
+        RAISE;
+    END;
+    PERFORM muster.refuse_observed_tables(table_ids, old_counters), set_config('muster.observed_tables', '', true);
+    RETURN result;
 END $$;
 
 CREATE OR REPLACE FUNCTION muster.sort_rows(written_rows jsonb, omitted_columns text[]) RETURNS jsonb LANGUAGE sql IMMUTABLE
@@ -164,7 +200,12 @@ BEGIN
                array_agg(muster.format_statement(part -> 'key_count', arguments, NULL, NULL) ORDER BY number) AS key_counts
         FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number),
             LATERAL (SELECT CASE WHEN assumptions IS NULL THEN own ELSE own -> 'trial' END) AS p (part)) AS parts;
-    PERFORM muster.assume_role(nullif(mutation.statements -> 0 -> 'role', 'null'));
+    IF mutation.statements -> 0 -> 'role' <> 'null' THEN
+        IF muster.assume_role(mutation.statements -> 0 -> 'role') IS NULL THEN
+            RETURN muster.run_observed_mutation(
+                format('SELECT muster.run_mutation_dynamically(%L, $1, %L, $2)', mutation_id, records_effects), arguments, assumptions);
+        END IF;
+    END IF;
     FOR position IN 1 .. cardinality(mutation.texts) LOOP
         statement := mutation.statements -> (position - 1);
         IF statement ->> 'search_path' <> current_setting('search_path') THEN

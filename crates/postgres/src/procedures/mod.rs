@@ -228,8 +228,13 @@ fn create_mutation_function(
     }
     body += "BEGIN\n";
     if let Some(role) = describe_role(plan) {
-        body +=
-            &format!("muster_role := muster.assume_role({});\n", quote_literal(&role.to_string()));
+        body += &format!(
+            "muster_role := muster.assume_role({});\nIF muster_role IS NULL THEN \
+                 RETURN muster.run_observed_mutation({} || muster_offset || ')', muster_arguments, NULL); \
+             END IF;\n",
+            quote_literal(&role.to_string()),
+            quote_literal(&format!("SELECT {function_name}($1, ")),
+        );
     }
     for (statement, number) in plan.statements.iter().zip(1..) {
         let counting_sql = create_counting_sql(statement, &plan.parameters);
