@@ -1,13 +1,12 @@
-# Triggers get generic plans, and scan tables
+# Triggers got generic plans, and scanned tables
 
 Found by an independent test, by a model. 500 writes that psql runs in 0.7 s took minutes.
 
-## Cause
+**Cause.** A node's sessions have `plan_cache_mode = force_generic_plan`, which reached the application's functions.
 
-A node's sessions have `plan_cache_mode = force_generic_plan`, which reaches the application's functions.
+**Fix.** A write that can run a function has the database's own setting, also for its deferred triggers. A trace keeps its custom plans.
 
-## State
+**Cost.** None was measurable in a replay of Wicklow's storm (314 and 309 us per write before, 310 and 305 after). A new session plans
+such a statement six times: 3% over its first 25 backlogs.
 
-Open. Not attempted. The setting saves planning in every push, so its removal must be measured in a storm.
-
-Tests: `generic_plan_delays_trigger_backlog.py`, which is expected to fail.
+**Test.** `generic_plan_delays_trigger_backlog.py`

@@ -39,4 +39,4 @@ def check(cluster, has_trigger):
     require_promise(actual == expected, f"the write's trigger scans {actual} rows, and in psql {expected}")
 
 
-run_reproducer(check, known_failure="trigger scans 20000 rows")
+run_reproducer(check)

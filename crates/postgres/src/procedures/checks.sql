@@ -27,8 +27,8 @@ CREATE OR REPLACE FUNCTION muster.run_statements(
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     records_effects boolean := checks ? 'rejected_writes';
+    unused text := set_config('muster.effects', '{}', true);
 BEGIN
-    PERFORM set_config('muster.effects', '{}', true);
     IF checks ? 'is_outdated' OR records_effects THEN
         RETURN muster.run_mutation_dynamically(
             mutation_id, arguments[argument_offset + 1:], records_effects, checks -> 'assumptions');

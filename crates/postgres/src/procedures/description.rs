@@ -143,11 +143,10 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let is_argument = |parameter_use: &ParameterUse| !parameters[parameter_use.parameter].is_claim;
     description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
     description["relation_count"] = outline.relations.len().into();
-    let paired = outline.relations.iter().flat_map(|relation| {
-        relation
-            .paired_columns
-            .iter()
-            .map(|column| json!({"table": relation.table_sql, "name": column}))
+    let paired = outline.relations.iter().enumerate().flat_map(|(index, relation)| {
+        (relation.paired_columns.iter()).map(
+            move |name| json!({"table": relation.table_sql, "name": name, "is_target": index == 0}),
+        )
     });
     description["paired_columns"] = paired.collect();
     let compared = outline.relations.iter().enumerate().flat_map(|(index, relation)| {

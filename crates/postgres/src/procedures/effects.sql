@@ -73,6 +73,10 @@ BEGIN
     FROM jsonb_each(muster.count_session_changes(table_ids)) WHERE value IS DISTINCT FROM old_counts -> key;
 END $$;
 
+-- The number of rows of the table that this session has inserted, updated or deleted since it last reported its statistics.
+CREATE OR REPLACE FUNCTION muster.count_changed_rows(table_id oid) RETURNS bigint LANGUAGE sql
+RETURN pg_stat_get_xact_tuples_inserted(table_id) + pg_stat_get_xact_tuples_updated(table_id) + pg_stat_get_xact_tuples_deleted(table_id);
+
 -- Runs the mutation once, without its trials. Its `effect` is NULL unless `checks` records or compares it.
 CREATE OR REPLACE FUNCTION muster.measure_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, OUT no_row_reason text, OUT effect jsonb)
@@ -82,8 +86,9 @@ DECLARE
     root_ids oid[] := scope ->> 'counted_ids';
     member_ids oid[] := root_ids;
     is_counted boolean := root_ids IS NOT NULL OR scope ? 'counts_every_table';
-    old_counts jsonb;
-    changed record;
+    -- Per element of `member_ids`, the results of pg_stat_get_xact_tuples_inserted and muster.count_changed_rows.
+    old_inserted_counts bigint[];
+    old_changed_counts bigint[];
     name text;
     skipped_write jsonb;
     unused text;
@@ -100,7 +105,11 @@ BEGIN
             UNION SELECT root_id, inhrelid FROM members JOIN pg_inherits ON inhparent = member_id)
         SELECT array_agg(root_id), array_agg(member_id) INTO root_ids, member_ids FROM members;
     END IF;
-    old_counts := CASE WHEN is_counted THEN muster.count_session_changes(member_ids) END;
+    -- Most writes count one or two tables, for which starting a query costs more than these loops.
+    FOR index IN 1 .. coalesce(cardinality(member_ids), 0) LOOP
+        old_inserted_counts[index] := pg_stat_get_xact_tuples_inserted(member_ids[index]);
+        old_changed_counts[index] := muster.count_changed_rows(member_ids[index]);
+    END LOOP;
     unused := set_config('muster.row_hashes', '', true) || set_config('muster.row_counts', '', true);
     no_row_reason := muster.run_statements(mutation_id, arguments, argument_offset, checks);
     IF no_row_reason IS NOT NULL THEN
@@ -116,11 +125,12 @@ BEGIN
             unused := set_config('muster.has_skipped', 'on', true);
         END IF;
     END IF;
-    FOR changed IN SELECT * FROM muster.list_new_changes(old_counts, member_ids) WHERE is_counted LOOP
-        name := muster.format_relation(coalesce(root_ids[array_position(member_ids, changed.id)], pg_partition_root(changed.id), changed.id));
+    FOR index IN 1 .. coalesce(cardinality(member_ids), 0) LOOP
+        CONTINUE WHEN muster.count_changed_rows(member_ids[index]) = old_changed_counts[index];
+        name := muster.format_relation(coalesce(root_ids[index], pg_partition_root(member_ids[index]), member_ids[index]));
         effect['counts'][name] := to_jsonb(ARRAY[
-            coalesce((effect -> 'counts' -> name -> 0)::bigint, 0) + changed.inserted,
-            coalesce((effect -> 'counts' -> name -> 1)::bigint, 0) + changed.written + changed.deleted]);
+            coalesce((effect -> 'counts' -> name -> 0)::bigint, 0) + pg_stat_get_xact_tuples_inserted(member_ids[index]) - old_inserted_counts[index],
+            coalesce((effect -> 'counts' -> name -> 1)::bigint, 0) + muster.count_changed_rows(member_ids[index]) - old_changed_counts[index]]);
     END LOOP;
 END $$;
 

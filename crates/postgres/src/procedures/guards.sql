@@ -206,7 +206,8 @@ BEGIN
         END IF;
         -- A condition on two columns can compare a version with an argument that any write has stored. A version is no key or reference.
         RETURN QUERY
-        SELECT attrelid, attnum, NULL::jsonb, NULL::text[]
+        SELECT attrelid, attnum, CASE WHEN paired -> 'is_target' = 'true' AND muster.is_plain_table(to_regclass(paired ->> 'table')) THEN muster.describe_key(statement) END,
+               NULL::text[]
         FROM jsonb_array_elements(statement -> 'paired_columns') AS paired, muster.list_column_origins(to_regclass(paired ->> 'table'), paired ->> 'name') AS origin,
              LATERAL (SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = origin.table_id AND attname = origin_name::name OFFSET 0) AS attribute
         WHERE NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid AND attnum = ANY (conkey) AND contype IN ('p', 'f'))
@@ -231,6 +232,37 @@ BEGIN
     END LOOP;
 END $$;
 
+-- The rows of muster.list_compared_columns that can be versions. The key of a changed row is none, and nor is a uuid that references a row.
+CREATE OR REPLACE FUNCTION muster.list_guarded_columns(statement jsonb) RETURNS TABLE (table_id oid, column_name text, is_target boolean)
+LANGUAGE plpgsql STABLE ROWS 1 SET plan_cache_mode = force_generic_plan AS $$
+#variable_conflict use_column
+BEGIN
+    RETURN QUERY
+    SELECT * FROM muster.list_compared_columns(jsonb_build_array(statement))
+    WHERE coalesce(column_name, '*') = '*' OR EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = column_name::name AND NOT EXISTS (
+            SELECT FROM pg_constraint WHERE conrelid = attrelid AND attnum = ANY (conkey)
+              AND (contype = 'p' AND is_target AND statement ->> 'action' <> 'Insert' OR contype IN ('p', 'f') AND atttypid = 'uuid'::regtype)));
+END $$;
+
+-- The tables in which a deployed statement may compare a version with an argument. It has 0 if the device may be unable to
+-- show such a version: one of the tables has a trigger, or a statement is a call.
+CREATE OR REPLACE FUNCTION muster.list_guarded_tables(mutations regclass) RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    outlines jsonb := muster.get_cached_outlines();
+BEGIN
+    RETURN CASE WHEN outlines @> '[{"action": "Call"}]' THEN '{0}' ELSE ARRAY(
+        SELECT CASE WHEN muster.has_triggers(table_id, muster.get_events('{"action": "Update"}') | muster.get_events('{"action": "Insert"}')) THEN 0 ELSE table_id END
+        FROM (SELECT DISTINCT table_id FROM jsonb_array_elements(outlines) AS outline, muster.list_guarded_columns(outline)
+              WHERE outline -> 'compared_columns' <> '[]') AS tables) END;
+END $$;
+
+-- It is cached as muster.has_cached_hidden_guard is.
+CREATE OR REPLACE FUNCTION muster.get_cached_guarded_tables() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN muster.list_guarded_tables('muster.mutations');
+END $$;
+
 -- The guards of a mutation with the `undeclared_code` and the `scopes` of its state. `-- after restore: apply` declares that it has
 -- none, apart from the functions that it calls.
 CREATE OR REPLACE FUNCTION muster.list_guards(mutation_id bigint, undeclared_code jsonb, scopes jsonb) RETURNS SETOF jsonb
@@ -248,14 +280,9 @@ BEGIN
     SELECT jsonb_strip_nulls(jsonb_build_object('kind', 'constraint', 'table_id', table_id, 'key', key, 'codes', codes,
         'column_name', (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (table_id, column_number))))
     FROM muster.list_constraint_guards(mutation_id);
-    -- The key of a changed row is no version, and nor is a uuid that references a row.
     RETURN QUERY
     SELECT jsonb_strip_nulls(jsonb_build_object(
         'kind', 'condition', 'table_id', table_id, 'column_name', column_name, 'key', CASE WHEN is_target THEN muster.describe_key(statement) END,
         'is_target', is_target AND statement ->> 'action' <> 'Guard', 'is_version', is_target AND muster.has_version_form(statement, column_name)))
-    FROM jsonb_array_elements(mutation.statements) AS statement, muster.list_compared_columns(jsonb_build_array(statement))
-    WHERE coalesce(column_name, '*') = '*' OR EXISTS (
-        SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = column_name::name AND NOT EXISTS (
-            SELECT FROM pg_constraint WHERE conrelid = attrelid AND attnum = ANY (conkey)
-              AND (contype = 'p' AND is_target AND statement ->> 'action' <> 'Insert' OR contype IN ('p', 'f') AND atttypid = 'uuid'::regtype)));
+    FROM jsonb_array_elements(mutation.statements) AS statement, muster.list_guarded_columns(statement);
 END $$;
