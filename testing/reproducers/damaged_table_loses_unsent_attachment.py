@@ -12,6 +12,8 @@ from harness import poll_until, require_promise, run_reproducer
 from store_fault_support import iterate_copies, list_files
 
 PAGE_SIZE, SECTOR_SIZE, PAGE_COUNT = 16384, 4096, 11
+# Only the first copy's writes need their proofs, so the root of the table that has those is damaged first.
+USES_PAGE_INDEX = 7
 # The table of chunks then has several leaves, so its root has no file's bytes.
 FILE_SIZES = [600_000, 10_000, 10_000, 500]
 
@@ -23,7 +25,7 @@ def check_store(cluster, has_trigger, owner_id, options):
     original.set_online(False)
     contents = dict(add_photo(original, 10 * owner_id + index, size) for index, size in enumerate(FILE_SIZES))
     original.stop(signal.SIGTERM)
-    offsets = itertools.product(range(0, PAGE_COUNT * PAGE_SIZE, PAGE_SIZE), [0, PAGE_SIZE - SECTOR_SIZE])
+    offsets = itertools.product([PAGE_SIZE * ((USES_PAGE_INDEX + index) % PAGE_COUNT) for index in range(PAGE_COUNT)], [0, PAGE_SIZE - SECTOR_SIZE])
     for offset, device in zip(map(sum, offsets) if has_trigger else [None], iterate_copies(original)):
         cluster.run_sql("DELETE FROM muster.attachment_chunks; DELETE FROM muster.attachments")
         if has_trigger:
