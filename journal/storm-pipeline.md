@@ -17,13 +17,17 @@ A version stays for 5 minutes after the last device has resumed from it. `storm.
 | | Before | After |
 |---|---|---|
 | Devices that sent the stock list's summary of 21 kB | 7 of 63 sampled by their uploads, all after the 7th second | 0 of 750, in two runs |
-| Devices that were asked for any summary | Not traced | 2 in each run. The one that I read was for a query that was opened meanwhile |
+| Devices that were asked for any summary | Not traced | 2 in each run |
 
 | Option | Verdict |
 |---|---|
 | Never drop a version that has been resumed from | Each private view would keep up to four old versions for good |
 | Keep it only in views with several subscribers | The first device on a view's second node is its only subscriber |
 | Remember a device's summary for others with its digest | Not built. It would help empty nodes, where a depot's devices all send the same 21 kB |
+
+**That is only one of two causes.** In T14 on separate machines with this change, 35% of the devices still had a summary's bytes in their upload. The share was 33 to 36% in every 5 s,
+where it had grown with time. Of 400 groups of 50 consecutive devices, 186 had next to none and 65 nearly all. I infer that whole depots returned to a node that none of their devices had left: they had its
+URL from `Nodes`, and the outage began within the 60 s before their move. No run was traced. The next thing to try is to keep a device's own node first in `Nodes` until it moves.
 
 `bugs/retained-versions-exceed-node-memory.md` has how these versions are counted.
 
@@ -87,6 +91,10 @@ That is below this machine's noise, so no gain was measured.
 
 ## What stands in the way
 
+No p99 was measured on a quiet machine. The last run with all changes, 750 arrivals in 12 s, had 4.1 s, while its TCP and TLS stages alone took twice their time.
+
 - A device's store of 500 verdicts is one step after the last checkpoint, of 30 to 70 ms here.
+- A node remembers a device's reduced window for 60 s, which outlasts the simulator's short outage. With a small window the first checkpoint is split, and its lists take further round trips. That fits 14 of 750 devices in a run on a starved
+  machine, which took 0.9 to 5.1 s, and 0 and 1 in two earlier runs. The windows were not logged.
 - The first seconds of each storm had pushes that took 1 to 3 s, whatever their size. That is the primary's.
 - Halving the nodes' CPU needs fewer messages to connected devices, which is their freshness, or one copy of each view instead of two, which is the failover.
