@@ -125,7 +125,7 @@ impl Database {
             topology,
             stream,
             fetcher,
-            fetch_batches: FetchBatches::default(),
+            fetch_batches: FetchBatches::new(options.fetch_connection_count),
             sets,
             scheduler,
             statement_pools,
@@ -237,24 +237,19 @@ impl Database {
     }
 
     pub async fn fetch(&self, request: FetchRequest) -> Result<FetchResult, FetchError> {
-        self.inner.fetcher.fetch(request, None).await
+        self.inner.fetcher.fetch(request, None, None).await
     }
 
     /// Like [`Self::fetch`], but within the share of `owner`. Dropping the future ends the statement.
-    /// While the node has backlogs to apply, a small fetch can wait up to 30 ms for others with its statement.
+    /// A hydration waits for a slot. While the node has backlogs, a small fetch also waits for others with its statement.
     pub async fn fetch_for_owner(
         &self,
         request: FetchRequest,
         owner: &Owner,
     ) -> Result<FetchResult, FetchError> {
         let Inner { fetcher, fetch_batches, pusher, .. } = &*self.inner;
-        let run_fetch = |merged| Box::pin(fetcher.fetch(merged, None));
-        if pusher.has_backlogs()
-            && let Some(result) = fetch_batches.fetch_together(&request, run_fetch).await
-        {
-            return Ok(result);
-        }
-        fetcher.fetch(request, Some(owner)).await
+        let run_fetch = |request, owner, slot| Box::pin(fetcher.fetch(request, owner, slot));
+        fetch_batches.fetch((request, owner), pusher.has_backlogs(), run_fetch).await
     }
 
     /// Runs a re-executed query within the share of `owner`. It also returns the time that PostgreSQL has spent on it.

@@ -2,6 +2,7 @@
 
 pub(crate) mod attachments;
 pub(crate) mod batches;
+mod key_scans;
 
 use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
@@ -13,13 +14,15 @@ use muster_plan::{
     quote_literal,
 };
 use muster_stream::{
-    FetchError, FetchLimits, FetchRequest, FetchResult, Owner, SchedulingClass, Snapshot,
+    FetchError, FetchLimits, FetchPriority, FetchRequest, FetchResult, Owner, Snapshot,
 };
 use tokio::sync::watch;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{self as postgres_types, FromSql, Kind};
 use tokio_postgres::{Row, Statement};
 
+use self::batches::Slot;
+use self::key_scans::KeyScan;
 use crate::adaptation::Adaptations;
 use crate::error::Error;
 use crate::pool::{CONNECTION_CHECK_SQL, DatabaseSession};
@@ -51,11 +54,17 @@ impl Fetcher {
         &self,
         request: FetchRequest,
         owner: Option<&Owner>,
+        slot: Option<Slot>,
     ) -> Result<FetchResult, FetchError> {
         let adaptations = self.adaptations.borrow().clone();
-        let FetchLimits { scheduling_class, is_foreground, .. } = request.limits;
+        let FetchLimits { scheduling_class, priority, .. } = request.limits;
+        let is_foreground = priority == FetchPriority::Update;
         let operation = async move |session: &mut DatabaseSession, lease: &Lease| {
-            run_request(session, &request, &adaptations, lease).await
+            let statement = run_request(session, &request, &adaptations, lease);
+            match slot {
+                Some(slot) => slot.run_statement(statement).await,
+                None => statement.await,
+            }
         };
         flatten_result(
             self.pool
@@ -71,7 +80,8 @@ impl Fetcher {
         owner: &Owner,
     ) -> (Result<FetchResult, FetchError>, Duration) {
         let (adaptations, duration) = (self.adaptations.borrow().clone(), OnceLock::new());
-        let FetchLimits { scheduling_class, is_foreground, .. } = request.limits;
+        let FetchLimits { scheduling_class, priority, .. } = request.limits;
+        let is_foreground = priority == FetchPriority::Update;
         let (pool, own_duration) = (&self.pool, &duration);
         let operation = async move |session: &mut DatabaseSession, _: &Lease| {
             let process_id = session.process_id;
@@ -110,10 +120,12 @@ async fn run_request(
         return Ok(Ok(FetchResult { epoch: session.epoch, snapshot, slices: Vec::new() }));
     }
     session.set_row_size_max(request.limits.byte_count_max);
-    let (sql, mut arrays) = create_statement(request);
+    let key_scan = KeyScan::new(request);
+    let (sql, mut arrays) = create_statement(request, key_scan.as_ref());
     let table = adaptations.get_table(&request.plan.sources[request.source].table.name);
     arrays.push(vec![table.map(|(version, _)| version.clone())]);
-    let mut result = read_slices(session, request, adaptations, &sql, &arrays, lease).await;
+    let statement = (&*sql, &*arrays, key_scan.as_ref());
+    let mut result = read_slices(session, request, adaptations, statement, lease).await;
     // Both failures precede the first row, and one change of the schema can cause both.
     for _ in 0..2 {
         match &result {
@@ -125,7 +137,7 @@ async fn run_request(
             _ => break,
         }
         session.discard_statement(&sql);
-        result = read_slices(session, request, adaptations, &sql, &arrays, lease).await;
+        result = read_slices(session, request, adaptations, statement, lease).await;
     }
     finish_statement(session, result)
 }
@@ -226,9 +238,30 @@ impl SqlNames for Names<'_> {
     }
 }
 
-/// Returns the SQL and its parameters: a text array per input, with one element per slice. The
-/// caller adds one whose element is the table's known version.
-fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>) {
+/// Returns the SQL and its parameters, which are text arrays. The caller adds one whose element is
+/// the table's known version.
+fn create_statement(
+    request: &FetchRequest,
+    key_scan: Option<&KeyScan>,
+) -> (String, Vec<Vec<Option<String>>>) {
+    let table = &request.plan.sources[request.source].table;
+    let (query, arrays) =
+        key_scan.map_or_else(|| create_slice_query(request), KeyScan::create_query);
+    let sql = format!(
+        "SELECT 0::bigint, pg_current_snapshot()::text, \
+                muster.get_table_facts({schema}, {name}, (${version}::text[])[1]), {nulls} \
+         UNION ALL {query}",
+        schema = quote_literal(&table.name.schema),
+        name = quote_literal(&table.name.name),
+        version = arrays.len() + 1,
+        nulls = join(&table.columns, |_| "NULL".to_owned()),
+    );
+    (sql, arrays)
+}
+
+/// Returns the query of the rows, each after its slice's number and two NULLs, and its parameters: a
+/// text array per input, with one element per slice.
+fn create_slice_query(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>) {
     let source = &request.plan.sources[request.source];
     let table = &source.table;
     let names = Names(table);
@@ -280,19 +313,13 @@ fn create_statement(request: &FetchRequest) -> (String, Vec<Vec<Option<String>>>
     // OFFSET 0 keeps the planner from merging the subqueries: each input is cast once per slice,
     // and each slice is one index lookup whatever the number of slices.
     let sql = format!(
-        "SELECT 0::bigint, pg_current_snapshot()::text, \
-                muster.get_table_facts({schema}, {name}, (${version}::text[])[1]), {nulls} \
-         UNION ALL SELECT s.number, NULL, NULL, r.* \
+        "SELECT s.number, NULL, NULL, r.* \
          FROM (SELECT {inputs} FROM {array_parameters} \
                WITH ORDINALITY AS u ({array_names}, number) OFFSET 0) AS s, \
               LATERAL ({lookup} OFFSET 0) AS r",
         inputs = inputs.join(", "),
         array_parameters = muster_plan::format_unnested_arrays(arrays.len()),
         array_names = join(0..arrays.len(), |index| format!("a{index}")),
-        schema = quote_literal(&table.name.schema),
-        name = quote_literal(&table.name.name),
-        version = arrays.len() + 1,
-        nulls = join(&table.columns, |_| "NULL".to_owned()),
     );
     (sql, arrays)
 }
@@ -357,8 +384,7 @@ async fn read_slices(
     session: &mut DatabaseSession,
     request: &FetchRequest,
     adaptations: &Adaptations,
-    sql: &str,
-    arrays: &[Vec<Option<String>>],
+    (sql, arrays, key_scan): (&str, &[Vec<Option<String>>], Option<&KeyScan<'_>>),
     lease: &Lease,
 ) -> Result<FetchResult, Error> {
     let table = &request.plan.sources[request.source].table;
@@ -376,9 +402,18 @@ async fn read_slices(
     let (mut row_count, mut byte_count) = (0, 0);
     while let Some(row) = rows.try_next().await? {
         let values = decoder.decode_row(&row)?;
-        (row_count, byte_count) = (row_count + 1, byte_count + estimate_row_size(&values));
-        slices[row.get::<_, i64>(0) as usize - 1].push(values);
+        let size = estimate_row_size(&values);
+        let indexes = match key_scan {
+            Some(key_scan) => key_scan.find_slices(&values),
+            None => &[row.get::<_, i64>(0) as usize - 1],
+        };
+        (row_count, byte_count) = (row_count + 1, byte_count + size * indexes.len());
         check_result_size(request, lease, row_count, byte_count)?;
+        for (&index, values) in indexes.iter().zip(std::iter::repeat_n(values, indexes.len())) {
+            if request.row_limit.is_none_or(|row_limit| slices[index].len() < row_limit) {
+                slices[index].push(values);
+            }
+        }
     }
     check_calls(session.get_client(), &request.plan).await?;
     session.reset_search_path().await?;
@@ -401,14 +436,10 @@ pub(crate) async fn check_statement(
         lookup_columns: Vec::new(),
         order: Vec::new(),
         row_limit: None,
-        limits: FetchLimits {
-            scheduling_class: SchedulingClass::Single,
-            is_foreground: false,
-            byte_count_max: 0,
-        },
+        limits: FetchLimits::default(),
         slices: Vec::new(),
     };
-    let statement = client.prepare(&create_statement(&request).0).await?;
+    let statement = client.prepare(&create_statement(&request, None).0).await?;
     let table = &plan.sources[source].table;
     RowDecoder::new(table, 0..table.columns.len(), &statement).map(drop)
 }

@@ -1,6 +1,7 @@
 //! Reads that the engine asks the database for.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_plan::{Operation, QueryPlan, SortKey, Value};
 
@@ -26,18 +27,45 @@ pub struct FetchRequest {
 }
 
 impl FetchRequest {
+    /// A copy without slices.
+    pub fn to_statement(&self) -> Self {
+        Self {
+            plan: self.plan.clone(),
+            lookup_columns: self.lookup_columns.clone(),
+            order: self.order.clone(),
+            slices: Vec::new(),
+            ..*self
+        }
+    }
+
     /// Whether it asks for the result of a re-executed query, and not for the rows of a source.
     pub fn is_reexecution(&self) -> bool {
         self.plan.reexecution.is_some() && !self.slices.is_empty()
     }
 }
 
+/// The rows that one fetch should return: enough to amortise a statement, few enough to keep an
+/// engine's thread responsive while it installs them.
+pub const BATCH_ROW_COUNT: usize = 4_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FetchPriority {
+    /// A connected device's results are stale until the fetch ends.
+    Update,
+    /// A hydration for a connected device's new query, or for a device that connects with a backlog.
+    Urgent,
+    Background,
+}
+
 /// What a fetch may take of the node.
 #[derive(Clone, Copy, Debug)]
 pub struct FetchLimits {
     pub scheduling_class: SchedulingClass,
-    /// Whether a connected device's results are stale until the fetch ends.
-    pub is_foreground: bool,
+    pub priority: FetchPriority,
+    /// When the oldest of its hydrations began, on a clock that the engines of a node share.
+    pub requested_at: Duration,
+    /// The expected size of the result, in which a wide row counts as several.
+    pub row_count_estimate: usize,
     /// A larger result is abandoned with [`FetchError::TooLarge`].
     pub byte_count_max: usize,
 }
@@ -46,7 +74,9 @@ impl Default for FetchLimits {
     fn default() -> Self {
         Self {
             scheduling_class: SchedulingClass::Single,
-            is_foreground: true,
+            priority: FetchPriority::Update,
+            requested_at: Duration::ZERO,
+            row_count_estimate: 0,
             byte_count_max: usize::MAX,
         }
     }

@@ -4,32 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use muster_plan::{QualifiedName, QueryPlan};
 use muster_stream::{FetchLimits, FetchRequest, Owner, SchedulingClass, SliceRequest};
 
 use crate::admission::QUEUEING_DELAY_MAX;
 use crate::encoder::{FetchEncoder, SliceEncoder};
-use crate::hydrations::HydrationGuard;
 use crate::ids::ViewId;
 use crate::options::EngineOptions;
 use crate::registry::Registry;
 use crate::retention::ABANDONED_STATEMENT_AGE_MIN;
 use crate::retries::{BlockedTables, QueuedBatch, Requester, RetryQueue};
-use crate::scheduler::{Priority, QueuedSlice};
+use crate::scheduler::{BatchKey, Priority, QueuedSlice};
 use crate::slice::SliceState;
 
 const RETRY_CLASSES: [SchedulingClass; 2] = [SchedulingClass::Retry, SchedulingClass::Slow];
-/// An engine's hydrating fetches while the node's fill its connections. A further one would only wait
-/// for a connection, and its slices would miss a larger batch (journal/failure-at-peak.md).
-const OWN_HYDRATION_COUNT: usize = 2;
 
 struct RunningBatch {
     batch: QueuedBatch,
     encoder: FetchEncoder,
     owner: Owner,
     started_at: Duration,
-    /// Present for the first attempt of a hydration.
-    hydration: Option<HydrationGuard>,
 }
 
 pub(crate) struct Dispatcher {
@@ -174,7 +169,8 @@ impl Dispatcher {
         let count_max = self.options.fetch_count_max;
         match scheduling_class {
             SchedulingClass::Shared | SchedulingClass::Single => {
-                self.iter_first_attempts().count() < count_max
+                let batches = self.iter_first_attempts();
+                batches.filter(|batch| batch.key.priority != Priority::Urgent).count() < count_max
             }
             // The retries that have become slow leave one slot to the others.
             SchedulingClass::Retry => {
@@ -189,29 +185,33 @@ impl Dispatcher {
         }
     }
 
-    fn is_node_saturated(&self) -> bool {
-        self.options.hydration_counter.get_count() >= self.options.fetch_count_max
-    }
-
-    /// From when another hydrating fetch may start, unless one ends earlier. Slow ones delay no others.
-    fn get_hydration_time(&self) -> Duration {
-        if !self.is_node_saturated() {
-            return Duration::ZERO;
-        }
-        let fetches = self.in_flight.values().rev().flatten();
-        let fetch = fetches.filter(|fetch| fetch.hydration.is_some()).nth(OWN_HYDRATION_COUNT - 1);
-        fetch.map_or(Duration::ZERO, |fetch| fetch.started_at + QUEUEING_DELAY_MAX)
-    }
-
     fn iter_first_attempts(&self) -> impl Iterator<Item = &QueuedBatch> {
         self.iter_batches().filter(|batch| !RETRY_CLASSES.contains(&batch.scheduling_class))
     }
 
-    /// An update does not wait for the slots of hydrations, because it passes them in the scheduler.
-    fn has_due_update(&self, registry: &Registry) -> bool {
-        let updates =
-            self.iter_first_attempts().filter(|attempt| attempt.key.priority == Priority::Update);
-        registry.scheduler.has_update() && updates.count() < self.options.fetch_count_max
+    /// The key of the next batch, among those that have a slot. Updates have slots of their own. Urgent
+    /// hydrations have them per route, so that the node can merge those of all its engines.
+    fn find_next_key(&self, registry: &Registry) -> Option<BatchKey> {
+        let mut keys = registry.scheduler.iter_keys().peekable();
+        keys.peek()?;
+        let count_max = self.options.fetch_count_max;
+        let (mut update_count, mut route_counts) = (0, HashMap::default());
+        for QueuedBatch { key, .. } in self.iter_first_attempts() {
+            update_count += usize::from(key.priority == Priority::Update);
+            *route_counts.entry((key.priority, key.route)).or_default() += 1;
+        }
+        let get_count =
+            |key: &BatchKey| *route_counts.get(&(key.priority, key.route)).unwrap_or(&0);
+        let has_background_slot = self.has_slot(SchedulingClass::Shared);
+        let keys = keys.filter(|(key, _)| match key.priority {
+            Priority::Update => update_count < count_max,
+            Priority::Urgent => get_count(key) < count_max,
+            Priority::Normal | Priority::Prefetch => has_background_slot,
+        });
+        // A route with over half of the slots gives way, so that one query's many views delay no other query.
+        let next =
+            keys.min_by_key(|(key, time)| (key.priority, get_count(key) > count_max / 2, *time));
+        next.map(|(key, _)| key)
     }
 
     /// Slow fetches beyond an owner's share would only wait in the pool, and keep the others' slots.
@@ -241,12 +241,12 @@ impl Dispatcher {
 
     /// When the next batch can start, if there is one and a free slot for it.
     pub fn get_deadline(&self, registry: &Registry) -> Option<Duration> {
-        let batch_time = (!registry.scheduler.is_empty()).then(|| self.get_hydration_time());
-        let deadline = batch_time.into_iter().chain(self.blocked_tables.get_deadline()).min();
-        let is_due = self.find_due_retry_queue().is_some() || self.has_due_update(registry);
+        let is_due =
+            self.find_due_retry_queue().is_some() || self.find_next_key(registry).is_some();
+        let probe_time = self.blocked_tables.get_deadline();
         is_due
             .then_some(Duration::ZERO)
-            .or(deadline.filter(|_| self.has_slot(SchedulingClass::Shared)))
+            .or(probe_time.filter(|_| self.has_slot(SchedulingClass::Shared)))
     }
 
     /// Starts a fetch without slices, for which any plan will do.
@@ -281,13 +281,8 @@ impl Dispatcher {
         if has_slot && let Some(batch) = self.blocked_tables.pop_probe(registry.now) {
             return Some(batch);
         }
-        let busy_routes = self.list_busy_routes();
-        let can_hydrate = has_slot && self.get_hydration_time() <= registry.now;
-        while can_hydrate || self.has_due_update(registry) {
-            let priority_max = if can_hydrate { Priority::Prefetch } else { Priority::Update };
-            let is_below_share = self.is_background_below_share();
-            let (key, slices) =
-                registry.scheduler.pop_batch(priority_max, &busy_routes, is_below_share)?;
+        while let Some(key) = self.find_next_key(registry) {
+            let slices = registry.scheduler.pop_batch(key);
             let batch = QueuedBatch { key, scheduling_class: SchedulingClass::Shared, slices };
             if !self.blocked_tables.contains(get_table(&batch, registry)) {
                 return Some(batch);
@@ -295,22 +290,6 @@ impl Dispatcher {
             self.block_table(batch, registry);
         }
         None
-    }
-
-    /// Its batches are full and those of a storm's arrivals are small, so a share of the batches alone
-    /// would give it most of the time.
-    fn is_background_below_share(&self) -> bool {
-        let priorities = self.iter_batches().map(|batch| batch.key.priority);
-        priorities.filter(|priority| priority.is_background()).count()
-            < self.options.fetch_count_max.div_ceil(4)
-    }
-
-    /// The routes that have more than half of the slots, or any while the engine has few.
-    fn list_busy_routes(&self) -> Vec<usize> {
-        let count_max = if self.is_node_saturated() { 0 } else { self.options.fetch_count_max / 2 };
-        let routes = self.iter_batches().map(|batch| batch.key.route);
-        let count_fetches = |route: usize| routes.clone().filter(|other| *other == route).count();
-        routes.clone().filter(|&route| count_fetches(route) > count_max).collect()
     }
 
     fn create_request(
@@ -349,8 +328,6 @@ impl Dispatcher {
             window_row_count: key.row_count,
             parameters: anchors.map(|slice| slice.parameters.clone()).collect(),
         };
-        let is_hydration =
-            key.priority != Priority::Update && !RETRY_CLASSES.contains(&batch.scheduling_class);
         Some(FetchRequest {
             plan: program.plan.clone(),
             source,
@@ -360,7 +337,9 @@ impl Dispatcher {
                 .then(|| key.row_count.map_or(row_limit, |count| count.min(row_limit))),
             limits: FetchLimits {
                 scheduling_class: batch.scheduling_class,
-                is_foreground: key.priority == Priority::Update,
+                priority: key.priority.to_fetch_priority(),
+                requested_at: batch.slices.iter().map(|slice| slice.requested_at).min()?,
+                row_count_estimate: slices.len() * registry.scheduler.estimate_slice_row_count(key),
                 byte_count_max,
             },
             slices,
@@ -369,7 +348,6 @@ impl Dispatcher {
                 encoder: FetchEncoder(Some(encoder.into())),
                 owner: registry.get_owner(first_view),
                 started_at: registry.now,
-                hydration: is_hydration.then(|| self.options.hydration_counter.add_fetch()),
             })),
         })
     }

@@ -10,8 +10,6 @@ pub struct EngineOptions {
     pub barrier_counter: BarrierCounter,
     /// The engines of a node must have clones of one counter.
     pub activity_counter: crate::ActivityCounter,
-    /// Engines with clones of it share `fetch_count_max` for their hydrations.
-    pub hydration_counter: crate::HydrationCounter,
     /// Engines with clones of these share the rows of their common views.
     pub row_pools: crate::RowPools,
     /// Engines with clones of it share the database time of re-executed queries.
@@ -86,7 +84,6 @@ impl Default for EngineOptions {
         Self {
             barrier_counter: BarrierCounter::default(),
             activity_counter: Default::default(),
-            hydration_counter: Default::default(),
             row_pools: Default::default(),
             reexecution_budget: Default::default(),
             memory_bytes_max: 4 << 30,

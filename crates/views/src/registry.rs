@@ -21,7 +21,7 @@ use crate::router::Router;
 use crate::row::Key;
 use crate::row_pool::{RowPools, ViewCopy};
 use crate::scheduler::{BatchKey, FetchScheduler, Priority, QueuedSlice};
-use crate::slice::{SliceEvent, SliceState};
+use crate::slice::SliceEvent;
 use crate::version::Version;
 use crate::view::{View, ViewName};
 use crate::work::{ProgressCallback, WorkMeter};
@@ -351,12 +351,12 @@ impl Registry {
             return;
         }
         *hydration = Some((priority, self.now));
-        let (anchor, mut events) = (view.program.anchor, Vec::new());
-        if matches!(view.get_slice_state(anchor, &[]), Some(SliceState::Requested)) {
-            // The earlier request is skipped when it reaches the front of its queue.
-            return self.queue_slice(id, anchor, Key::new(), Vec::new());
+        // The earlier requests are skipped when they reach the front of their queues.
+        for (source, link, lookup_values) in view.list_requested_slices() {
+            self.queue_slice(id, source, link, lookup_values);
         }
-        view.load(&mut events);
+        let mut events = Vec::new();
+        self.views[id].view.load(&mut events);
         self.handle_slice_events(id, events);
     }
 

@@ -6,21 +6,16 @@ use std::time::Duration;
 use foldhash::HashMap;
 use muster_plan::Value;
 use muster_protocol::StreamState;
+use muster_stream::{BATCH_ROW_COUNT, FetchPriority};
 
 use crate::encoder::EncodedFetch;
 use crate::ids::ViewId;
 use crate::row::Key;
 
-/// The rows that one fetch should return: enough to amortise a statement, few enough to keep the
-/// engine's thread responsive while it installs them.
-const BATCH_ROW_COUNT: usize = 4_000;
 /// A wider row counts as several.
 const ROW_BYTE_COUNT: usize = 1_000;
 /// The sizes of anchors vary far more than those of lookups, so fewer share a fetch.
 const ANCHOR_COUNT_MAX: usize = 128;
-/// While background work is below its share of the slots, it gets one batch in this many
-/// (journal/cold-start.md).
-const BACKGROUND_INTERVAL: u64 = 8;
 /// Admission counts this many consecutive slices of one view. The rest give way to other routes.
 const COUNTED_SLICE_COUNT_MAX: usize = 256;
 /// How long the slices that a change adds to views without subscribers wait for others to share their fetch.
@@ -36,7 +31,7 @@ pub(crate) struct BatchKey {
     pub row_count: Option<usize>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
     /// A connected device shows the view, and its checkpoints wait.
     Update,
@@ -52,8 +47,12 @@ impl Priority {
         if streams.iter().any(StreamState::has_backlog) { Self::Urgent } else { Self::Normal }
     }
 
-    pub(crate) fn is_background(self) -> bool {
-        self >= Self::Normal
+    pub(crate) fn to_fetch_priority(self) -> FetchPriority {
+        match self {
+            Self::Update => FetchPriority::Update,
+            Self::Urgent => FetchPriority::Urgent,
+            Self::Normal | Self::Prefetch => FetchPriority::Background,
+        }
     }
 }
 
@@ -83,8 +82,6 @@ pub(crate) struct FetchScheduler {
     /// By route, the rows per slice of its last fetch.
     rows_per_slice: HashMap<usize, usize>,
     pub fetched_slice_count: u64,
-    /// The batches since the last one of background work.
-    foreground_batch_count: u64,
 }
 
 impl FetchScheduler {
@@ -132,12 +129,16 @@ impl FetchScheduler {
         queues.map(|(_, queue)| queue.counted_slice_count).sum()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+    /// The keys that have slices, each with the time of its oldest.
+    pub fn iter_keys(&self) -> impl Iterator<Item = (BatchKey, Duration)> {
+        self.queues
+            .iter()
+            .filter_map(|(key, queue)| Some((*key, queue.slices.front()?.0.requested_at)))
     }
 
-    pub fn has_update(&self) -> bool {
-        self.queues.keys().next().is_some_and(|key| key.priority == Priority::Update)
+    /// Before a route's first result, a slice fills a batch, because it may have a million rows.
+    pub fn estimate_slice_row_count(&self, key: BatchKey) -> usize {
+        self.rows_per_slice.get(&key.route).copied().or(key.row_count).unwrap_or(BATCH_ROW_COUNT)
     }
 
     pub fn record_result(&mut self, route: usize, result: &EncodedFetch) {
@@ -147,29 +148,9 @@ impl FetchScheduler {
         self.rows_per_slice.insert(route, row_count / result.slices.len().max(1) + 1);
     }
 
-    /// The `busy_routes` give way to the others, so that one query's many views delay no other query.
-    pub fn pop_batch(
-        &mut self,
-        priority_max: Priority,
-        busy_routes: &[usize],
-        is_background_below_share: bool,
-    ) -> Option<(BatchKey, Vec<QueuedSlice>)> {
-        let is_background_due =
-            is_background_below_share && self.foreground_batch_count + 1 >= BACKGROUND_INTERVAL;
-        let queues = self.queues.iter_mut().filter(|(key, _)| key.priority <= priority_max);
-        let (&key, queue) = queues.min_by_key(|(key, queue)| {
-            (
-                busy_routes.contains(&key.route),
-                key.priority.is_background() != is_background_due,
-                key.priority != Priority::Update,
-                queue.slices.front().map(|(slice, _)| slice.requested_at),
-            )
-        })?;
-        self.foreground_batch_count =
-            if key.priority.is_background() { 0 } else { self.foreground_batch_count + 1 };
-        // A route's first fetch has one slice, because that slice may have a million rows.
-        let rows_per_slice = self.rows_per_slice.get(&key.route).copied().or(key.row_count);
-        let slice_count = rows_per_slice.map_or(1, |row_count| BATCH_ROW_COUNT / row_count);
+    pub fn pop_batch(&mut self, key: BatchKey) -> Vec<QueuedSlice> {
+        let slice_count = BATCH_ROW_COUNT / self.estimate_slice_row_count(key);
+        let Some(queue) = self.queues.get_mut(&key) else { return Vec::new() };
         let slice_count_max = if key.is_anchor { ANCHOR_COUNT_MAX } else { BATCH_ROW_COUNT };
         let slice_count = slice_count.clamp(1, slice_count_max).min(queue.slices.len());
         let slices = queue.slices.drain(..slice_count).map(|(slice, is_counted)| {
@@ -180,6 +161,6 @@ impl FetchScheduler {
         if queue.slices.is_empty() {
             self.queues.remove(&key);
         }
-        Some((key, slices))
+        slices
     }
 }

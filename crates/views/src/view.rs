@@ -171,6 +171,15 @@ impl View {
         }
     }
 
+    /// The source, the link value and the values to look up of each slice that has no rows yet.
+    pub fn list_requested_slices(&self) -> Vec<(usize, Key, Vec<Value>)> {
+        match (&self.anchor, &self.content) {
+            (Some(SliceState::Requested), _) => vec![(self.program.anchor, Key::new(), Vec::new())],
+            (_, Content::Join(join)) => join.list_requested_slices(&self.program),
+            _ => Vec::new(),
+        }
+    }
+
     /// Gives a requested slice its rows.
     pub fn install_slice(
         &mut self,

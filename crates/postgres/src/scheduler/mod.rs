@@ -5,6 +5,7 @@
 
 mod budget;
 mod monitor;
+mod openings;
 mod pool;
 mod queue;
 
@@ -21,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::budget::ShardSize;
 use self::budget::{Limits, divide_budget, get_share};
 use self::monitor::Monitor;
+use self::openings::SessionOpenings;
 pub(crate) use self::pool::{Pool, Request};
 use self::queue::{Queue, Share, StatementId};
 use crate::Options;
@@ -99,6 +101,7 @@ pub(crate) struct Scheduler {
     classes: [Mutex<ClassState>; 3],
     /// Runs the connections of [`Class::Read`], in place of the runtime of whoever opens one.
     pub read_runtime: OnceLock<Handle>,
+    read_openings: SessionOpenings,
 }
 
 impl Scheduler {
@@ -125,6 +128,7 @@ impl Scheduler {
             demand: Demand { shard, write_count: 0, write_count_deadline: Instant::now() }.into(),
             classes: budgets.map(|budget| create_state(budget).into()),
             read_runtime: OnceLock::new(),
+            read_openings: SessionOpenings::default(),
         })
     }
 

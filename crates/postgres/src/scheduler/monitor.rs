@@ -67,7 +67,7 @@ impl Monitor {
             let mut ids = Vec::from_iter(self.requested_ids.lock().unwrap().drain());
             ids.push(process_id);
             let sql = format!(
-                "SELECT pid, {ACTIVITY_SQL} FROM pg_stat_get_activity(NULL) WHERE pid = ANY ($1)"
+                "SELECT pid, {ACTIVITY_SQL} FROM unnest($1) AS id, pg_stat_get_activity(id)"
             );
             let taken_at = Some(Instant::now());
             let rows = self.query(&sql, (&ids, Type::INT4_ARRAY)).await?;

@@ -15,6 +15,7 @@ use muster_stream::{Owner, SchedulingClass};
 use tokio::time::{Instant, sleep};
 
 use super::monitor::Activity;
+use super::openings::SessionSource;
 use super::queue::Share;
 use super::{Class, IdleSession, Lease, Scheduler};
 use crate::error::{Error, run_with_timeout};
@@ -187,14 +188,23 @@ impl Pool {
         };
         if own.session.is_reusable {
             lease.return_session(own);
+            if self.class == Class::Read {
+                scheduler.read_openings.notify_idle_session();
+            }
         }
         result
     }
 
     async fn get_session(&self, lease: &Lease, primary: Primary) -> Result<IdleSession, Error> {
-        if let Some(session) = lease.take_idle_session(&primary, &self.settings) {
-            return Ok(session);
-        }
+        let take_idle_session = || lease.take_idle_session(&primary, &self.settings);
+        let source = match self.class {
+            Class::Read => self.scheduler.read_openings.wait_for_session(take_idle_session).await,
+            _ => take_idle_session().map_or(SessionSource::New(None), SessionSource::Idle),
+        };
+        let _turn = match source {
+            SessionSource::Idle(session) => return Ok(session),
+            SessionSource::New(turn) => turn,
+        };
         let session = self.scheduler.open_session(self.class, &primary, &self.settings).await?;
         lease.set_has_session(&mut lease.lock_class(), true);
         Ok(IdleSession { primary, settings: self.settings.clone(), session })

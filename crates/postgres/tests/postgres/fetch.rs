@@ -11,6 +11,10 @@ const OWNER_QUERIES: &str = "
 SELECT id, body FROM items WHERE owner = :owner AND quantity > 0
 ORDER BY body DESC NULLS LAST, id LIMIT 2;
 
+-- name: stocked
+-- access: public
+SELECT id, owner FROM items WHERE quantity > 0 ORDER BY id;
+
 -- name: ratio
 -- access: public
 SELECT id FROM items WHERE 10 / :divisor > quantity;";
@@ -54,6 +58,42 @@ async fn each_slice_has_its_own_filter_order_and_limit() {
     let snapshot_only = FetchRequest { slices: Vec::new(), ..request };
     let xid = fixture.run_sql("SELECT xmin FROM items LIMIT 1").parse().unwrap();
     assert!(node.database.fetch(snapshot_only).await.unwrap().snapshot.is_visible(xid));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_lookups_return_the_rows_of_single_ones_and_read_a_repeated_key_once() {
+    let schema = format!(
+        "{SCHEMA} INSERT INTO items SELECT n, n % 5000, n % 3 FROM generate_series(1, 20000) AS n;
+         CREATE INDEX by_owner ON items (owner); ANALYZE"
+    );
+    let fixture = Fixture::start_with(&schema, OWNER_QUERIES, "").await;
+    let create_request = |name, owners: &[i64], row_limit| {
+        let slices = owners.iter().map(|&owner| create_slice(Value::Int(1), &[owner]));
+        let request = create_fetch(&fixture.catalog, name, slices.collect());
+        let mut columns = request.plan.sources[0].table.columns.iter();
+        let lookup_columns = vec![columns.position(|column| &*column.name == "owner").unwrap()];
+        FetchRequest { lookup_columns, order: Vec::new(), row_limit: Some(row_limit), ..request }
+    };
+    let owners = Vec::from_iter((1..=20).chain(1..=20).chain([-1, 1 << 40]));
+    let node = fixture.start_node().await;
+    let mut slices = fetch_ids(&node, create_request("stocked", &owners, 100)).await;
+    // A backend reports its statistics when it exits.
+    drop(node);
+    fixture.wait_for_sql("pg_stat_get_tuples_returned('by_owner'::regclass) = 80").await;
+
+    let node = fixture.start_node().await;
+    for (ids, owner) in slices.iter_mut().zip(&owners) {
+        let mut expected =
+            fetch_ids(&node, create_request("stocked", &[*owner], 100)).await.concat();
+        ids.sort_unstable();
+        expected.sort_unstable();
+        assert_eq!(*ids, expected, "owner {owner}");
+    }
+    let limited = fetch_ids(&node, create_request("stocked", &owners[..40], 1)).await;
+    assert!(limited.iter().all(|ids| ids.len() == 1), "{limited:?}");
+    // Its filter has a parameter, which only the first of the 20 owners matches.
+    let filtered = fetch_ids(&node, create_request("by_owner", &owners[..20], 100)).await;
+    assert_eq!(filtered.concat().len(), slices[0].len());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,13 +17,14 @@ const BUSY_DURATION: Duration = Duration::from_secs(3);
 pub(crate) struct LoadMonitor {
     sampled_at: Instant,
     session_count: u64,
+    busy_since: Instant,
     busy_until: Instant,
 }
 
 impl LoadMonitor {
     pub fn new(node: &Node) -> Self {
         let (now, session_count) = (Instant::now(), node.next_session_id.load(Ordering::Relaxed));
-        Self { sampled_at: now, session_count, busy_until: now }
+        Self { sampled_at: now, session_count, busy_since: now, busy_until: now }
     }
 
     /// Whether many devices are connecting or pushing. Call it at least every few seconds.
@@ -36,11 +37,19 @@ impl LoadMonitor {
             || statistics.queued_mutation_count >= QUEUED_MUTATION_COUNT_MIN
             || statistics.stream_lag >= STREAM_LAG_MIN
         {
+            if self.busy_until <= now {
+                self.busy_since = now;
+            }
             self.busy_until = now + BUSY_DURATION;
         }
         if now >= self.sampled_at + SAMPLE_INTERVAL {
             (self.sampled_at, self.session_count) = (now, session_count);
         }
         now < self.busy_until
+    }
+
+    /// For how long the node has been busy without a break, if it is. Call it like [`Self::is_busy`].
+    pub fn get_busy_duration(&mut self, node: &Node) -> Option<Duration> {
+        self.is_busy(node).then(|| self.busy_since.elapsed())
     }
 }

@@ -28,6 +28,9 @@ const WRITE_BATCH_SIZE: usize = 256;
 const LOAD_BATCH_SIZE: i64 = 64;
 /// The subjects of other nodes in a batch of a busy node, which has one such batch per `POLL_INTERVAL`.
 const BUSY_BATCH_SIZE: i64 = 8;
+/// A node that becomes busy takes none for this long. The first subjects cost most, because each
+/// brings the views of its group (journal/hydration.md).
+const BUSY_DELAY: Duration = Duration::from_secs(10);
 const LOAD_INTERVAL: Duration = Duration::from_millis(150);
 /// The parameters in one hint. Views beyond it are left out.
 const HINT_SIZE_MAX: usize = 32 << 10;
@@ -203,8 +206,11 @@ impl HintExchange {
             WHERE (subject, is_second) IN (
                 SELECT * FROM batch WHERE NOT is_second UNION ALL (SELECT * FROM batch WHERE is_second LIMIT $3))
             RETURNING subject, is_second, views";
-        let second_count =
-            if self.load.is_busy(&self.node) { BUSY_BATCH_SIZE } else { LOAD_BATCH_SIZE };
+        let second_count = match self.load.get_busy_duration(&self.node) {
+            Some(duration) if duration < BUSY_DELAY => 0,
+            Some(_) => BUSY_BATCH_SIZE,
+            None => LOAD_BATCH_SIZE,
+        };
         let parameters = [
             (&self.node.url as _, Type::TEXT),
             (&LOAD_BATCH_SIZE as _, Type::INT8),

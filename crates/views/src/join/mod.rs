@@ -92,6 +92,26 @@ impl JoinState {
         self.slices[source].get_mut(link).map(|slice| &mut slice.state)
     }
 
+    /// The source, the link value and the values to look up of each slice that has no rows yet.
+    pub fn list_requested_slices(&self, program: &Program) -> Vec<(usize, Key, Vec<Value>)> {
+        let mut requests = Vec::new();
+        for (source, slices) in self.slices.iter().enumerate() {
+            let columns = &program.sources[source].provider_columns;
+            for (link, slice) in slices {
+                if matches!(slice.state, SliceState::Requested)
+                    && let Some(provider) = slice.provider_rows.get_prefix(1).first()
+                    && let Ok(values) = decode_row(provider.get_row())
+                {
+                    let values = columns.iter().map(|&column| values[column].clone());
+                    requests.push((source, link.clone(), values.collect()));
+                }
+            }
+        }
+        // The order of a hash map would make a simulation's runs differ.
+        requests.sort_unstable_by(|left, right| (left.0, &left.1).cmp(&(right.0, &right.1)));
+        requests
+    }
+
     /// Checks what must hold whenever the view's `entry_count` entries are published.
     pub fn assert_evaluated(&self, entry_count: usize) {
         // Dropping a row beyond the window marks it once more.

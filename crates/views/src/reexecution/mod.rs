@@ -16,8 +16,8 @@ use foldhash::HashMap;
 use muster_plan::{QueryPlan, Value};
 use muster_protocol::Position;
 use muster_stream::{
-    Change, FetchError, FetchLimits, FetchRequest, Owner, SchedulingClass, SliceRequest, Snapshot,
-    Transaction,
+    Change, FetchError, FetchLimits, FetchPriority, FetchRequest, Owner, SchedulingClass,
+    SliceRequest, Snapshot, Transaction,
 };
 
 use self::budget::QUICK_RUN_DURATION;
@@ -299,7 +299,8 @@ impl Maintainer {
                 limits: FetchLimits {
                     scheduling_class: state.scheduling_class,
                     byte_count_max: self.options.view_byte_count_max,
-                    is_foreground: false,
+                    priority: FetchPriority::Background,
+                    ..FetchLimits::default()
                 },
                 slices: vec![SliceRequest {
                     parameters: state.parameters.clone(),

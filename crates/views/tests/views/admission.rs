@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_views::{AdmissionQueue, EngineOptions, Output, Priority};
+use muster_views::{AdmissionQueue, EngineOptions, Priority};
 
 use crate::script::Script;
 
@@ -58,29 +58,4 @@ fn slices_of_a_slow_statement_delay_no_session() {
     queue.push_job(1, Priority::Normal, Duration::ZERO);
     assert!(admit_sessions(&mut queue, &mut script, STEP).is_empty());
     assert_eq!(admit_sessions(&mut queue, &mut script, Duration::from_secs(1)), [1]);
-}
-
-/// The fetches get no result.
-fn count_started_fetches(script: &mut Script, now: Duration) -> usize {
-    script.engine.advance(now);
-    let outputs = std::iter::from_fn(|| script.engine.poll_output());
-    outputs.filter(|output| matches!(output, Output::Fetch(_))).count()
-}
-
-#[test]
-fn engine_starts_two_hydrations_at_a_time_while_another_fills_the_connections() {
-    let options = EngineOptions::default();
-    let [mut first, mut second] = [(); 2].map(|()| Script::new(options.clone()));
-    for session in 0..100 {
-        first.connect(session, session as i64);
-        second.connect(session, session as i64);
-    }
-    assert_eq!(count_started_fetches(&mut first, Duration::ZERO), 8);
-    assert_eq!(count_started_fetches(&mut second, Duration::ZERO), 2);
-    assert_eq!(count_started_fetches(&mut second, STEP), 0);
-    let slow_time = Duration::from_millis(250);
-    assert_eq!(second.engine.get_deadline(), Some(slow_time));
-    assert_eq!(count_started_fetches(&mut second, slow_time), 2);
-    drop(first);
-    assert_eq!(count_started_fetches(&mut second, slow_time), 4);
 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use muster_plan::Value;
-use muster_views::{EngineOptions, LargeSetOptions, ViewName};
+use muster_stream::{FetchPriority, FetchResult};
+use muster_views::{EngineOptions, LargeSetOptions, Output, ViewName};
 
-use crate::script::Script;
+use crate::script::{EPOCH, Script};
 use crate::sets::{report_change, take_load};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -84,20 +85,51 @@ fn a_device_with_a_backlog_is_hydrated_first_even_if_its_view_is_queued() {
     assert_eq!(script.fetched_regions.len(), 501);
 }
 
+/// The priorities of the application's fetches that start now. They get no result.
+fn list_started_priorities(script: &mut Script, now: Duration) -> Vec<FetchPriority> {
+    script.engine.advance(now);
+    let outputs = std::iter::from_fn(|| script.engine.poll_output());
+    let priorities = outputs.filter_map(|output| match output {
+        Output::Fetch(request) if request.plan.id == script.plan.id => {
+            Some(request.limits.priority)
+        }
+        _ => None,
+    });
+    priorities.collect()
+}
+
 #[test]
-fn devices_with_and_without_a_backlog_share_the_fetches_however_long_they_have_waited() {
-    const BACKGROUND_COUNT: u64 = 3000;
-    let mut script = Script::new(EngineOptions { fetch_count_max: 1, ..Default::default() });
-    (0..BACKGROUND_COUNT).for_each(|region| script.connect(region, region as i64));
-    script.skip_time(SECOND * 60);
-    script.run_for(SECOND / 100);
-    let urgent_regions = BACKGROUND_COUNT..3 * BACKGROUND_COUNT;
-    urgent_regions.for_each(|region| script.connect_with_backlog(region, region as i64));
-    script.run_for(SECOND / 2);
-    let regions = &script.fetched_regions;
-    let background_count =
-        regions.iter().filter(|&&region| region < BACKGROUND_COUNT as i64).count();
-    assert!((1..regions.len() / 4).contains(&background_count), "{background_count}");
+fn devices_with_and_without_a_backlog_do_not_take_each_others_slots() {
+    let mut script = Script::new(EngineOptions { fetch_count_max: 3, ..Default::default() });
+    (0..100).for_each(|region| script.connect_with_backlog(region, region as i64));
+    assert_eq!(list_started_priorities(&mut script, Duration::ZERO), [FetchPriority::Urgent; 3]);
+    script.connect(100, 100);
+    assert_eq!(list_started_priorities(&mut script, Duration::ZERO), [FetchPriority::Background]);
+
+    let mut script = Script::new(EngineOptions { fetch_count_max: 3, ..Default::default() });
+    (0..100).for_each(|region| script.connect(region, region as i64));
+    list_started_priorities(&mut script, Duration::ZERO);
+    script.connect_with_backlog(100, 100);
+    assert_eq!(list_started_priorities(&mut script, Duration::ZERO), [FetchPriority::Urgent]);
+}
+
+#[test]
+fn device_with_a_backlog_does_not_wait_for_the_joined_rows_of_a_prefetch() {
+    let sql = "-- name: q\n-- keys: depots\nSELECT s.id, d.phone FROM sites AS s JOIN depots AS d ON d.id = s.depot_id \
+               WHERE s.region_id = :auth_region_id ORDER BY s.id;";
+    let mut script = Script::new(EngineOptions::default());
+    script.plan = muster_catalog::fixtures::compile_with_wicklow_schema(sql, "").queries[0].clone();
+    let parameters = [Value::Int(1)].into();
+    script.engine.prefetch_view(&ViewName { plan: script.plan.clone(), parameters, is_set: false });
+    script.engine.advance(Duration::ZERO);
+    let Some(Output::Fetch(request)) = script.engine.poll_output() else { panic!("no fetch") };
+    let row = vec![Value::Int(1); script.plan.sources[0].table.columns.len()];
+    let result =
+        FetchResult { epoch: EPOCH, snapshot: script.get_snapshot(), slices: vec![vec![row]] };
+    script.engine.handle_fetch_result(request.id, Ok(result));
+    assert_eq!(list_started_priorities(&mut script, Duration::ZERO), [FetchPriority::Background]);
+    script.connect_with_backlog(1, 1);
+    assert_eq!(list_started_priorities(&mut script, Duration::ZERO), [FetchPriority::Urgent]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use muster_stream::*;
 use muster_views::*;
 
 const QUERY: &str = "-- name: q\nSELECT id FROM sites WHERE region_id = :auth_region_id;";
-const EPOCH: u64 = 1;
+pub const EPOCH: u64 = 1;
 
 pub struct Script {
     pub engine: Engine,
