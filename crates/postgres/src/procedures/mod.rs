@@ -149,6 +149,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("divergences.sql")
         + include_str!("seen_versions.sql")
         + include_str!("traces.sql")
+        + include_str!("phantoms.sql")
         + include_str!("restore_rule.sql")
         + include_str!("checks.sql")
         + include_str!("sharing.sql")

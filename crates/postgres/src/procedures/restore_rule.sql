@@ -82,7 +82,10 @@ BEGIN
         RETURN result.no_row_reason;
     END IF;
     counts := muster.sum_accesses(old_counters);
-    IF is_validated AND (NOT muster.matches_trace(counts, trace) OR NOT muster.has_unchanged_rows(trace -> 'versions')) THEN
+    IF is_validated AND (
+        muster.has_new_neighbor(trace -> 'versions', (trace ->> 'snapshot')::pg_snapshot, muster.list_searched_indexes(mutation_id, arguments, old_counters))
+        OR NOT muster.matches_trace(counts, trace) OR NOT muster.has_unchanged_rows(trace -> 'versions'))
+    THEN
         PERFORM muster.repeat_trace();
     ELSIF lost_write IS NULL THEN
         RETURN NULL;

@@ -10,6 +10,7 @@
 --   basis_us              the least result of muster.find_version_basis
 --   rekeyed_ids           the tables in which it has updated a key
 --   versions              per table `id`, the `changed_tids` and the sum of their xids, and that of the other rows of `conditions`
+--   snapshot              that of its transaction
 --   lost_write            the age for which it was made
 --   doubt_trace           if it is both from a lost history and in doubt, its trace for the latter
 
@@ -313,7 +314,8 @@ BEGIN
             'conditions', CASE WHEN reads_other_rows THEN conditions END, 'unchanged_sum', inspected.unchanged_sum);
     END LOOP;
     RETURN trace || jsonb_build_object('newer_read_ids', newer_read_ids::text, 'newer_change_ids', newer_change_ids::text,
-                                       'rekeyed_ids', rekeyed_ids::text, 'versions', versions, 'basis_us', basis_us, 'lost_write', lost_write);
+                                       'rekeyed_ids', rekeyed_ids::text, 'versions', versions, 'basis_us', basis_us, 'lost_write', lost_write,
+                                       'snapshot', pg_current_snapshot());
 END $$;
 
 -- The trace of a write, for the age that `lost_write` gives it. Its transaction is SERIALIZABLE, and must be rolled back.
