@@ -19,4 +19,4 @@ the columns. That is by reading PostgreSQL's plan cache: the test changes the co
 
 ## What remains
 
-The AFTER triggers and the constraints of a WITH query run before the rest of the statement, and in PostgreSQL after it. `with_query_fires_trigger_early.py` shows that.
+The constraints of a WITH query are checked before the rest of the statement, and in PostgreSQL after it. The same would hold for its AFTER triggers, so such a statement is [refused](bugs/with-query-fires-trigger-early.md).
