@@ -302,15 +302,14 @@ impl Subscription {
     }
 
     pub fn get_result(&self) -> Arc<QueryResult> {
-        self.get_numbered_result().0
+        self.get_expiring_result().get_result()
     }
 
-    /// Also returns the notification of the [`DeliveryLog`] that has brought its rows.
     #[doc(hidden)]
-    pub fn get_numbered_result(&self) -> (Arc<QueryResult>, u64) {
+    pub fn get_expiring_result(&self) -> ExpiringResult {
         let newest = self.results.borrow();
         self.deliveries.mark_returned(newest.number);
-        (newest.get_result(), newest.number)
+        newest.clone()
     }
 
     /// The newest result that this method has not returned yet; the first call returns at once.

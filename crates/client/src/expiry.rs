@@ -106,7 +106,9 @@ impl ExpiringOutputs {
 }
 
 /// A subscription's result. Its reader ends `Current`, because the client's task may not be running.
-pub(crate) struct ExpiringResult {
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct ExpiringResult {
     pub result: Arc<QueryResult>,
     /// When `result` stops being `Current`, and its `confirmed_at_ms` from then on.
     pub deadline: Option<(Instant, u64)>,
@@ -124,7 +126,7 @@ impl ExpiringResult {
     }
 
     /// Returns whether the result is `Current` again, after a reader may have seen it expire.
-    pub fn set_deadline(&mut self, deadline: Option<(Instant, u64)>) -> bool {
+    pub(crate) fn set_deadline(&mut self, deadline: Option<(Instant, u64)>) -> bool {
         let was_expired = self.find_expired_status().is_some();
         self.deadline = deadline;
         was_expired && self.find_expired_status().is_none()

@@ -23,6 +23,7 @@ pub use connector::*;
 pub use deliveries::DeliveryLog;
 pub use driver::{Driver, Input};
 pub use events::Events;
+pub use expiry::ExpiringResult;
 #[cfg(feature = "simulator")]
 pub use muster_device::DigestOnlySets;
 pub use muster_device::encryption::EncryptionKey;

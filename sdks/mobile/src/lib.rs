@@ -4,24 +4,23 @@ mod attachments;
 mod network;
 mod react_native;
 mod records;
+mod subscriptions;
 mod values;
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
-use muster_client::{
-    Catalog, Client, DeliveryLog, Error, Event, Events, Options, QueryResult, ResultChange,
-    Subscription, Transaction,
-};
+use muster_client::{Catalog, Client, DeliveryLog, Error, Event, Events, Options, Transaction};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 pub use crate::react_native::call_bridge;
 use crate::records::{
-    Activity, CoreCall, CoreChange, CoreError, CoreResult, Download, PendingWrite, Rejection,
-    SyncStatus, Verdict,
+    Activity, CoreCall, CoreError, CoreResult, Download, PendingWrite, Rejection, SyncStatus,
+    Verdict,
 };
+use crate::subscriptions::CoreSubscription;
 use crate::values::{CoreValue, encode_arguments};
 
 uniffi::setup_scaffolding!();
@@ -148,7 +147,7 @@ impl CoreClient {
     ) -> Result<Arc<CoreSubscription>, CoreError> {
         let subscription =
             self.client.subscribe(&name, encode_arguments(&name, arguments)?).await?;
-        Ok(Arc::new(CoreSubscription { subscription, taken: Mutex::default() }))
+        Ok(Arc::new(CoreSubscription::new(subscription)))
     }
 
     pub async fn preload_query(
@@ -288,36 +287,4 @@ impl CoreClient {
 #[derive(uniffi::Object)]
 pub struct CorePreload {
     _preload: muster_client::Preload,
-}
-
-/// Destroying it unsubscribes.
-#[derive(uniffi::Object)]
-pub struct CoreSubscription {
-    subscription: Subscription,
-    /// The last result that [`take_changes`] has returned.
-    taken: Mutex<Option<Arc<QueryResult>>>,
-}
-
-/// The new result of each subscription that has one, all of one instant.
-#[uniffi::export]
-pub async fn take_changes(
-    subscriptions: Vec<Arc<CoreSubscription>>,
-) -> Result<Vec<Option<CoreChange>>, CoreError> {
-    let take_change = |subscription: &Arc<CoreSubscription>| {
-        let (result, number) = subscription.subscription.get_numbered_result();
-        let previous = subscription
-            .taken
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .replace(result.clone());
-        (previous.as_ref().is_none_or(|previous| !previous.is_same(&result)))
-            .then_some((ResultChange { result, previous }, number))
-    };
-    // The runtime's only thread replaces the results of one notification without yielding.
-    let task = RUNTIME.spawn(async move { Vec::from_iter(subscriptions.iter().map(take_change)) });
-    let changes = task.await.map_err(|_| Error::Closed)?;
-    Ok(changes
-        .into_iter()
-        .map(|change| change.map(|(change, number)| CoreChange::new(change, number)))
-        .collect())
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use muster_client as client;
 
+use crate::subscriptions::CoreExpiration;
 use crate::values::CoreValue;
 
 #[derive(Debug, thiserror::Error, uniffi::Error)]
@@ -108,10 +109,16 @@ pub struct CoreChange {
     removed_indexes: Vec<i32>,
     /// Indexes into the new rows.
     inserted_indexes: Vec<i32>,
+    /// Only a current result has one.
+    expiration: Option<CoreExpiration>,
 }
 
 impl CoreChange {
-    pub(crate) fn new(change: client::ResultChange, notification_number: u64) -> Self {
+    pub(crate) fn new(
+        change: client::ResultChange,
+        notification_number: u64,
+        expiration: Option<CoreExpiration>,
+    ) -> Self {
         let client::Diff { mut removed, mut added, changed } = change.compute_diff();
         removed.extend(changed.iter().map(|(previous_index, _)| previous_index));
         added.extend(changed.iter().map(|(_, index)| index));
@@ -123,6 +130,7 @@ impl CoreChange {
             result: CoreResult::new(&change.result, &rows, notification_number),
             removed_indexes: convert(removed),
             inserted_indexes: convert(added),
+            expiration,
         }
     }
 }

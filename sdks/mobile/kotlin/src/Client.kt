@@ -111,9 +111,9 @@ class Client private constructor(internal val core: CoreClient) {
                 coroutineScope {
                     // The events end before the last results, which are no longer current.
                     launch { collector.publishResults(activity.catch { close(); throw it }) }
-                    collector.results.consumeEach { (result, notificationNumber) ->
-                        core.markShown(notificationNumber)
-                        emit(result)
+                    collector.results.consumeEach { (result, change) ->
+                        core.markShown(change.result.notificationNumber)
+                        emit(result.copy(status = change.expiration?.let(subscription::findExpiredStatus) ?: result.status))
                     }
                 }
             }

@@ -17,8 +17,8 @@ import uniffi.muster_mobile.takeChanges
 
 /** One collection of a query's flow. */
 internal class ResultCollector<R>(private val query: Query<R>, val subscription: CoreSubscription) {
-    /** Each result has its `notificationNumber`. */
-    val results = Channel<Pair<QueryResult<R>, ULong>>(Channel.CONFLATED)
+    /** Each result has the change that has led to it. */
+    val results = Channel<Pair<QueryResult<R>, CoreChange>>(Channel.CONFLATED)
     private var rows = emptyList<R>()
     private lateinit var group: CollectorGroup
 
@@ -48,7 +48,7 @@ internal class ResultCollector<R>(private val query: Query<R>, val subscription:
     fun prepareResult(change: CoreChange): () -> Unit {
         val result = runCatching { applyChange(query, rows, change) }.getOrElse { error -> return { results.close(error) } }
         rows = result.rows
-        return { results.trySend(result to change.result.notificationNumber) }
+        return { results.trySend(result to change) }
     }
 }
 

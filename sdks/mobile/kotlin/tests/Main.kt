@@ -11,6 +11,7 @@ import muster.*
 import muster.generated.Mutations
 import muster.generated.Queries
 import uniffi.muster_mobile.QueryStatus.Current
+import uniffi.muster_mobile.QueryStatus.Stale
 
 /** The arguments are `muster`, `psql`, the cluster's directory, and the scenario file or `--benchmark`. */
 fun main(arguments: Array<String>) = runBlocking {
@@ -32,6 +33,7 @@ fun main(arguments: Array<String>) = runBlocking {
     runTest("only the current key opens an encrypted store") { testEncryption(cluster) }
     runTest("a loading query has the live rows of the previous one") { testPreviousRows(cluster) }
     runTest("an edit rests on the result that its collector has") { testEditOfOldResult(cluster) }
+    runTest("a result that has waited for its collector is not current") { testQueuedResult(cluster) }
     runTest("errors have codes") { testErrors(cluster) }
 }
 
@@ -252,6 +254,24 @@ private suspend fun testEditOfOldResult(cluster: Cluster) = coroutineScope {
     results.first { it.rows.single().title.getOrNull() == "office" }
     assertEquals(Verdict.Applied, client.waitForVerdict(renameItem("third")))
     coroutineContext.cancelChildren()
+    client.close()
+}
+
+private suspend fun testQueuedResult(cluster: Cluster) = coroutineScope {
+    val client = cluster.openClient(95, isOnline = false)
+    val results = client.subscribe(Queries.Items())
+    val (hasFirstResult, canContinue) = Job() to Job()
+    val collection = async {
+        val statuses = results.map { it.status }.onEach { hasFirstResult.complete(); canContinue.join() }
+        statuses.drop(1).onEach { client.setOnline(true) }.takeWhile { it != Current }.toList()
+    }
+    hasFirstResult.join()
+    client.setOnline(true)
+    results.first { it.status == Current }
+    canContinue.complete()
+    // The collector's thread is busy while the result in its queue stops being current.
+    kotlin.concurrent.thread { runBlocking { client.setOnline(false); results.first { it.status is Stale } } }.join()
+    assertEquals(true, collection.await().firstOrNull() is Stale)
     client.close()
 }
 

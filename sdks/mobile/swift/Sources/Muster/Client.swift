@@ -41,34 +41,36 @@ public final class Client: Sendable {
     @MainActor public func observe<Definition: Query>(
         _ query: Definition, _ listener: @escaping @MainActor (QueryResult<Definition.Row>) -> Void
     ) async throws {
-        try await observeNumbered(query) { result, notificationNumber in
-            self.core.markShown(notificationNumber: notificationNumber)
-            listener(result)
-        }
+        try await observeDeliveries(query) { deliverResult in listener(deliverResult()) }
     }
 
-    @MainActor private func observeNumbered<Definition: Query>(
-        _ query: Definition, _ listener: @escaping @MainActor (QueryResult<Definition.Row>, UInt64) -> Void
+    /// Call it as the application gets the result, which then counts as shown, and has the status of that time.
+    private typealias Delivery<Element: QueryRow> = @Sendable () -> QueryResult<Element>
+
+    @MainActor private func observeDeliveries<Definition: Query>(
+        _ query: Definition, _ listener: @escaping @MainActor (@escaping Delivery<Definition.Row>) -> Void
     ) async throws {
         let subscription = try await waitForCore { try await self.core.subscribe(name: query.call.name, arguments: query.call.arguments) }
         var result = QueryResult<Definition.Row>()
         try await publisher.listen(to: subscription) { change in
             result.apply(change)
-            listener(result, change.result.notificationNumber)
+            listener { [result, core = self.core, weak subscription, number = change.result.notificationNumber, expiration = change.expiration] in
+                core.markShown(notificationNumber: number)
+                var result = result
+                result.status = expiration.flatMap { subscription?.findExpiredStatus(expiration: $0) } ?? result.status
+                return result
+            }
         }
     }
 
     /// The results of ``observe(_:_:)``, of which a slow consumer gets the newest. Two streams do not change together.
     public func subscribe<Definition: Query>(_ query: Definition) -> AsyncThrowingStream<QueryResult<Definition.Row>, Error> {
-        let results: AsyncThrowingStream<(QueryResult<Definition.Row>, UInt64), Error> = createStream { results in
-            try await self.observeNumbered(query) { results.yield(($0, $1)) }
+        let deliveries: AsyncThrowingStream<Delivery<Definition.Row>, Error> = createStream { deliveries in
+            try await self.observeDeliveries(query) { deliveries.yield($0) }
         }
-        // A result counts as shown when the consumer takes it.
         return AsyncThrowingStream {
-            var iterator = results.makeAsyncIterator()
-            guard let (result, notificationNumber) = try await iterator.next() else { return nil }
-            self.core.markShown(notificationNumber: notificationNumber)
-            return result
+            var iterator = deliveries.makeAsyncIterator()
+            return try await iterator.next()?()
         }
     }
 

@@ -49,7 +49,7 @@ public struct Row: Hashable, Sendable {
 }
 
 public struct QueryResult<Element: QueryRow>: Hashable, Sendable {
-    public private(set) var status = QueryStatus.loading
+    public internal(set) var status = QueryStatus.loading
     public private(set) var rows: [Element] = []
     public private(set) var isComplete = false
     /// It exceeds the count of `rows` for a page or a large set.

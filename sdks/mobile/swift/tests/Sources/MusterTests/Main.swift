@@ -16,6 +16,7 @@ import Muster
         try await runTest("a wait ends when its task is cancelled or its client closes") { try await testCancellation(cluster) }
         try await runTest("only the current key opens an encrypted store") { try await testEncryption(cluster) }
         try await runTest("an edit rests on the result that its consumer has taken") { try await testEditOfOldResult(cluster) }
+        try await runTest("a result that has waited for its consumer is not current") { try await testQueuedResult(cluster) }
     }
 
     static func runTest(_ name: String, _ test: () async throws -> Void) async throws {
@@ -151,5 +152,28 @@ import Muster
     try await waitUntil(results) { $0.rows[0].title == .known("office") }
     let mutationId = try await client.mutate(Mutations.RenameItem(title: "third", id: 9401, counter: 1))
     try assertEqual(.applied, try await client.waitForVerdict(mutationId))
+    await client.close()
+}
+
+@MainActor private func testQueuedResult(_ cluster: Cluster) async throws {
+    let client = try await cluster.openClient(95, isOnline: false)
+    let results = client.subscribe(Queries.Items())
+    try await waitUntil(results) { $0.status == .loading }
+    try await client.setOnline(true)
+    try await waitUntil(client.subscribe(Queries.Items())) { $0.status == .current }
+    let end = DispatchSemaphore(value: 0)
+    let consumer = Task.detached {
+        defer { end.signal() }
+        try await client.setOnline(false)
+        while try await client.getPage(Queries.Items(), offset: 0, limit: 1).status == .current {}
+        var iterator = results.makeAsyncIterator()
+        return try await iterator.next()?.status
+    }
+    // The main actor, which fills the stream, is busy while the result in it stops being current.
+    func blockThread() { end.wait() }
+    blockThread()
+    guard case .stale = try await consumer.value else { throw TestFailure(message: "the queued result is not stale") }
+    try await client.setOnline(true)
+    try await waitUntil(results) { $0.status == .current }
     await client.close()
 }
