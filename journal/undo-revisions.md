@@ -17,4 +17,4 @@ The random histories compare a copy of the device that makes and undoes writes w
 2,000 histories: it attributed a checkpoint's changes to the last write, whatever that wrote. If a checkpoint or an opening falls between the
 write and its undo, a few histories in a thousand still differ in a row's presence before a verdict, because the write has changed what that
 step decided. Replaying the step would need its former memberships. `MUSTER_EXACT_UNDO=1` finds those histories, and
-`undo_after_a_checkpoint_keeps_a_written_row_beyond_the_limit` is one of them, expected to fail.
+`undo_after_a_checkpoint_keeps_the_row_of_an_earlier_write` is one of them, expected to fail. The form with a `LIMIT` [is fixed](bugs/undo-removed-a-written-row-beyond-the-limit.md).

@@ -14,7 +14,10 @@ impl Overlay {
         else {
             return;
         };
-        self.queries.values_mut().for_each(|registered| registered.close_display(&self.log));
+        for registered in self.queries.values_mut() {
+            registered.display.iter_mut().for_each(|display| display.record_undo(empty.id));
+            registered.close_display(&self.log);
+        }
         let plan =
             Arc::new(crate::mutation::BoundMutation::new(empty.plan.clone(), &mut self.tables));
         let images = MutationImages::create_empty(decided_id);

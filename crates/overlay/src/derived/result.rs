@@ -378,6 +378,7 @@ impl DerivedResult {
             };
             let rows = WindowRows {
                 plan,
+                last_id: parent_rows.log.get_last_id(),
                 candidates: &self.rows,
                 members: None,
                 get_key: &|row| Key::from_slice(row.get_key()),

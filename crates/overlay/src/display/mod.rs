@@ -637,6 +637,7 @@ impl Display {
             let table = self.query.sources[0].table.id;
             let window_rows = WindowRows {
                 plan,
+                last_id: rows.log.get_last_id(),
                 candidates: &self.rows,
                 members: Some(members),
                 get_key: &|row| get_root_key(&self.query, row),

@@ -397,6 +397,14 @@ impl Display {
         }
     }
 
+    /// Call it before the mutation `id` is undone. That write may have made room for a row that a checkpoint
+    /// would otherwise have pushed beyond the limit, where it must then stay.
+    pub fn record_undo(&mut self, id: MutationId) {
+        for key in self.window.iter().flat_map(|window| window.iter_roots_at_checkpoint(id)) {
+            self.overflow_revisions.add_state(key, id, true);
+        }
+    }
+
     /// Every shown row that a write affects, and every member that one removes, as disproved. The
     /// images of the mutations up to `erased_id` are about to be erased.
     pub fn export_decisions(&self, log: &Log, erased_id: MutationId) -> RetainedRows {

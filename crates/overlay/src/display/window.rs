@@ -10,7 +10,7 @@ use muster_plan::{QueryPlan, encode_sort_key};
 
 use crate::members::Members;
 use crate::tables::{Key, is_unknown};
-use crate::{Row, RowList};
+use crate::{MutationId, Row, RowList};
 
 #[derive(Clone)]
 pub(crate) struct Window {
@@ -25,6 +25,8 @@ pub(crate) struct Window {
     shown_members: RowList,
     /// The roots whose sort values may be outdated.
     unproven_roots: HashSet<Key>,
+    /// The log's last id when a membership last changed.
+    advanced_id: MutationId,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -34,11 +36,15 @@ struct ShownRoot {
     pub is_held: bool,
     /// Its sort key has changed since the last result.
     pub is_moved: bool,
+    /// The log's last id when it entered the result. It is 0 for a root from the store or from `select_members`.
+    pub entered_id: MutationId,
 }
 
 /// The rows that a window selects from: those of a list or of a derived query.
 pub(crate) struct WindowRows<'a> {
     pub plan: &'a QueryPlan,
+    /// That of the log.
+    pub last_id: MutationId,
     /// The matching rows, whatever the LIMIT.
     pub candidates: &'a RowList,
     /// `None` if `candidates` does not end where a membership does.
@@ -98,6 +104,7 @@ impl Window {
             shown_roots: HashMap::default(),
             shown_members: RowList::default(),
             unproven_roots: HashSet::default(),
+            advanced_id: 0,
         }
     }
 
@@ -109,6 +116,14 @@ impl Window {
     /// The roots that are shown beyond the limit.
     pub fn iter_overflow(&self) -> impl Iterator<Item = &Key> {
         self.shown_roots.iter().filter(|(_, root)| root.is_beyond_limit).map(|(key, _)| key)
+    }
+
+    /// The shown roots that a checkpoint could have pushed beyond the limit, if the mutation `id` had not been made.
+    pub fn iter_roots_at_checkpoint(&self, id: MutationId) -> impl Iterator<Item = &Key> {
+        let roots = self.shown_roots.iter();
+        roots
+            .filter(move |(_, root)| root.entered_id < id && id <= self.advanced_id)
+            .map(|(key, _)| key)
     }
 
     /// The rows that push the others beyond the limit.
@@ -123,7 +138,7 @@ impl Window {
 
     /// A written root is held, because a restart must not remove it.
     pub fn add_overflow(&mut self, key: Key) {
-        let root = ShownRoot { is_beyond_limit: true, is_held: true, is_moved: false };
+        let root = ShownRoot { is_beyond_limit: true, is_held: true, ..ShownRoot::default() };
         self.shown_roots.insert(key, root);
     }
 
@@ -204,6 +219,9 @@ impl Window {
     ) -> Selection {
         let WindowRows { plan, candidates, members, .. } = *rows;
         let has_advanced = advanced_from.is_some();
+        if has_advanced {
+            self.advanced_id = rows.last_id;
+        }
         for row in std::mem::take(&mut self.shown_members).iter() {
             self.shown_roots.entry((rows.get_key)(row)).or_default();
         }
@@ -353,7 +371,9 @@ impl Window {
             }))
             .map(|(key, (row, is_held))| {
                 let is_beyond_limit = is_beyond(row, last_row) || overflow_keys.contains(&key);
-                (key, ShownRoot { is_beyond_limit, is_held, is_moved: false })
+                let entered_id =
+                    self.shown_roots.get(&key).map_or(rows.last_id, |old| old.entered_id);
+                (key, ShownRoot { is_beyond_limit, is_held, is_moved: false, entered_id })
             })
             .collect();
         let has_overflow =

@@ -176,8 +176,9 @@ test_scripts! {
     written_row_stays_when_its_witness_is_confirmed_elsewhere,
     written_row_that_another_writer_closed_outlasts_an_unrelated_rejection,
     written_witness_with_an_assumed_link_hides_no_pending_one,
-    #[should_panic(expected = "rule: Undo")]
     undo_after_a_checkpoint_keeps_a_written_row_beyond_the_limit,
+    #[should_panic(expected = "rule: Undo")]
+    undo_after_a_checkpoint_keeps_the_row_of_an_earlier_write,
     undo_restores_a_deleted_retained_row,
     undo_restores_a_retained_row_after_a_crash,
     undo_restores_a_retained_row_of_a_closed_query,
