@@ -10,7 +10,7 @@ Two models that wrote none of these changes judged them, by reading.
 | The queue's test of the sticky serializable flag | It asserted the bug | As strict |
 | `key_move_cases.py`, `stored_formats.rs`, the device's `requests.rs`, `a_restart_shows_no_value_of_a_chain_of_rejected_writes` | New setups | As strict |
 | The histories' rule `Flicker` | A row that left during a hold may be absent until the verdict on a later write that brings it back | Weaker: the bounded hold conflicts with P3 there. After the review, the exemption needs a former member and a result that awaits confirmation. It does not require continuous absence. |
-| The simulation's ghost check | A derived query may show a row that its parent keeps for a write | The old rule was too strict, and the new one too loose. The change was undone [with its fix](bugs/detail-lacks-edited-row-of-its-list.md). |
+| The simulation's ghost check | A derived query may show a row that its parent keeps for a write | The old rule was too strict. A first change was too loose and was undone; [the second](bugs/detail-lacks-edited-row-of-its-list.md) follows the parent's history, in the fleet's checker too. |
 | `statement_exceeds_memory_limit_of_set.py` | It asserts P3 again, and is expected to fail | Stricter. It could never have passed, which is corrected. |
 
 Not reviewed: the changes after those reviews, among them the last row's correction, `a_job_whose_claim_alone_is_rejected_never_leaves_the_list`, which blocks its second write in the same way and keeps its assertions, the test of polymorphic indexes that left with its rule, and `search_path` as one more member that the test of a transaction's description ignores.

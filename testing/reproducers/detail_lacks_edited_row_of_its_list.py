@@ -39,4 +39,4 @@ def check_detail(cluster, has_trigger):
                                                     f"{result['rows']} and is_complete = {result['is_complete']}")
 
 
-run_reproducer(check_detail, known_failure="with [] and is_complete")
+run_reproducer(check_detail)

@@ -24,6 +24,9 @@ pub struct Faults {
     /// Shows a matching non-member even if no pending mutation caused its entry.
     #[cfg(feature = "test-faults")]
     pub skip_admission: bool,
+    /// Lets a row that a parent retains enter a derived query through another writer's change.
+    #[cfg(feature = "test-faults")]
+    pub skip_former_match: bool,
     /// Added to the wall clock by the driver.
     #[cfg(feature = "simulator")]
     pub clock_offset_ms: i64,
@@ -77,6 +80,7 @@ impl Faults {
             options.faults.hold_written_queries = self.hold_written_queries;
             options.faults.hold_after_verdicts = self.hold_after_verdicts;
             options.faults.skip_admission = self.skip_admission;
+            options.faults.skip_former_match = self.skip_former_match;
         }
         options
     }

@@ -7,6 +7,8 @@ use crate::OverlayOptions;
 pub struct Faults {
     /// Every matching row that a mutation wrote enters a result, stale copies included.
     pub skip_admission: bool,
+    /// A row that a parent retains enters a derived query through another writer's change too.
+    pub skip_former_match: bool,
     /// No shown row is retained.
     pub skip_hold: bool,
     /// No query is held.

@@ -32,6 +32,8 @@ pub(crate) struct View {
     pub id: usize,
     pub query: Arc<Query>,
     pub parameters: JsonObject,
+    /// The view whose membership a derived one reads.
+    pub parent: Option<Arc<View>>,
     /// For each source.
     changes: Vec<ChangeStates>,
 }
@@ -158,6 +160,13 @@ impl Shard {
         let query = (self.application.queries.get(query_name))
             .ok_or_else(|| CheckError::Input(format!("queries.sql has no query {query_name}")))?;
         parameters.retain(|name, _| !name.starts_with("auth_") || query.sql.contains(name));
+        let get_parent = |parent: &Arc<Query>| {
+            let mut parameters = parameters.clone();
+            parameters.retain(|name, _| parent.sql.contains(&format!(":{name}")));
+            let view = self.get_view(&parent.name, parameters)?;
+            Ok::<_, CheckError>(view.parent.clone().unwrap_or(view))
+        };
+        let parent = query.parent.as_ref().map(get_parent).transpose()?;
         let key = format!("{query_name} {parameters:?}");
         let mut views = self.views.lock().expect("no holder of the lock panics");
         let id = views.len();
@@ -171,7 +180,7 @@ impl Shard {
                     .unwrap_or_else(|| self.changes_by_table[source.table].clone())
             });
             let changes = changes.collect();
-            Arc::new(View { id, query: query.clone(), parameters, changes })
+            Arc::new(View { id, query: query.clone(), parameters, parent, changes })
         });
         Ok(view.clone())
     }

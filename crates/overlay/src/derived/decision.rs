@@ -116,12 +116,21 @@ impl Decider<'_> {
         let parent_member = self.parent.members.get_row(&root.key);
         let member = parent_member.and_then(|member| self.query.project_row(member));
         let is_parent_undecided = self.overlay.is_root_undecided(self.parent_id, &root.key);
-        // A row that the parent only retains may stay here too, but it cannot enter.
         let parent_display = self.overlay.queries[&self.parent_id].display.as_ref();
-        let is_stored_by_parent = parent_member.is_none()
-            && parent_display.is_some_and(|display| display.is_retained(&root.key));
+        let former_entry = parent_display
+            .filter(|_| parent_member.is_none())
+            .and_then(|display| display.find_former_entry(&root.key));
+        let is_stored_by_parent = former_entry.is_some();
         let is_parent_retained = is_parent_undecided && is_stored_by_parent;
-        let truth = if truth == Truth::True && is_parent_retained { Truth::Unknown } else { truth };
+        // A row that the parent only retains does not enter through another writer's change.
+        let is_retained_match = truth == Truth::True && is_parent_retained;
+        let truth = if is_retained_match { Truth::Unknown } else { truth };
+        let was_shown = previous.was_shown
+            || is_retained_match
+                && former_entry.is_some_and(|former| {
+                    self.has_matched(&root, former) || self.overlay.faults.skip_former_match
+                });
+        let previous = Previous { was_shown, ..previous };
         entry.was_member = member.is_some() || previous.was_shown && previous.was_member;
         let mut is_shown = match truth {
             Truth::True => true,
@@ -161,6 +170,24 @@ impl Decider<'_> {
         let is_needed =
             is_shown || entry.member.is_some() || entry.is_undecided || entry.depends_on_evidence;
         is_needed.then_some(entry)
+    }
+
+    /// Whether each conjunct holds for `former_entry`, or reads a column of `root` that a pending write assigns.
+    fn has_matched(&self, root: &RowId, former_entry: &Row) -> bool {
+        let (state, former) = (self.parent.get_state(root), self.query.bind_row(former_entry));
+        let mut conjuncts = self.query.plan.sources[0].filter.iter().zip(former.test_conjuncts());
+        conjuncts.all(|(conjunct, truth)| {
+            let columns = Reads::new([conjunct]).columns.into_iter();
+            let mut inputs = columns.flat_map(|column| self.iter_root_inputs(column.column));
+            truth == Truth::True || inputs.any(|input| state.get_write_id(input) > 0)
+        })
+    }
+
+    /// The numbers of the root's columns from which the parent computes `column` of this query's source.
+    fn iter_root_inputs(&self, column: usize) -> impl Iterator<Item = usize> {
+        let (parent, field) = (self.parent.query, self.query.parent_indexes[column]);
+        let inputs = field.into_iter().flat_map(|field| &parent.field_reads[field].columns);
+        inputs.filter(|input| input.source == 0).map(|&input| parent.get_column_number(input))
     }
 
     /// The parent keeps a disputed member whole if the newer data lacks one of its columns. Returns it with
@@ -245,13 +272,8 @@ impl Decider<'_> {
         let assignments = writes.flat_map(|write| &write.assignments);
         let assigned_columns = Vec::from_iter(assignments.map(|assignment| assignment.0));
         let is_written = |column: usize| {
-            let inputs = self.query.parent_indexes[column]
-                .into_iter()
-                .flat_map(|item| &parent.field_reads[item].columns);
-            let mut root_inputs = inputs.filter(|input| input.source == 0);
             earlier.as_ref().is_some_and(|earlier| earlier.values[column] != row.values[column])
-                || root_inputs
-                    .any(|&input| assigned_columns.contains(&parent.get_column_number(input)))
+                || self.iter_root_inputs(column).any(|input| assigned_columns.contains(&input))
         };
         self.query.plan.sources[0].filter.iter().zip(row.test_conjuncts()).any(
             |(conjunct, truth)| {

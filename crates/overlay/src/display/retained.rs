@@ -337,9 +337,9 @@ impl RetainedRows {
 }
 
 impl Display {
-    /// Whether the store has the row of the root `key`.
-    pub fn is_retained(&self, key: &Key) -> bool {
-        self.entries.get(key).is_some_and(|entry| entry.get_retention().is_some())
+    /// The last entry of the root `key`, if the store has its row.
+    pub fn find_former_entry(&self, key: &Key) -> Option<&Row> {
+        Some(&self.entries.get(key)?.get_retention()?.former_entry)
     }
 
     pub(super) fn export_root(&self, key: &Key, includes_estimates: bool) -> Option<RetainedRoot> {

@@ -30,7 +30,8 @@ pub(crate) struct Query {
     /// A number or a `:name` parameter.
     pub limit: Option<String>,
     pub is_ordered: bool,
-    pub is_derived: bool,
+    /// That of a derived query.
+    pub parent: Option<Arc<Query>>,
     /// If so, only `sources`, `limit` and `id_column` describe its shape.
     pub is_composed: bool,
     /// A composed query's result column named `id`.
@@ -277,7 +278,8 @@ impl Query {
         let (root_name, root_alias) =
             list_relations(&select.from).into_iter().next().ok_or("it reads no table")?;
         let root_name = get_name_parts(root_name);
-        let parent = queries.get(&root_name.join(".")).map(|parent| &**parent);
+        let shared_parent = queries.get(&root_name.join("."));
+        let parent = shared_parent.map(|parent| &**parent);
         let mut analyzer = Analyzer {
             tables,
             parent,
@@ -354,7 +356,7 @@ impl Query {
                 && root.columns.iter().all(|column| !column.is_generated),
             limit,
             is_ordered,
-            is_derived: parent.is_some(),
+            parent: shared_parent.cloned(),
             is_composed: false,
             id_column: None,
             sources: analyzer.sources,

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use freshness::Freshness;
-pub(crate) use observation::{Observation, Overlay, Position, Snapshot};
+pub(crate) use observation::{Observation, Overlay, Position, Snapshot, Step};
 pub(crate) use writes::{Write, WriteContext};
 
 use crate::claims::Claim;
@@ -76,6 +76,8 @@ struct Store {
     checkpoint_count: u64,
     /// By view: its last observed result, whether or not it is still subscribed.
     snapshots: HashMap<usize, Arc<Snapshot>>,
+    /// By view, also for one that only its derived views keep open: see [`Overlay::parent_steps`].
+    steps: HashMap<usize, Vec<Step>>,
     /// The views that must have a membership, because they have been subscribed since their last.
     confirmed_view_ids: HashSet<usize>,
 }

@@ -1,5 +1,6 @@
 //! What a device showed at one moment, with the writes and the other results that it had then.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::Write;
@@ -56,6 +57,8 @@ pub(crate) struct Observation {
     pub result: Arc<Snapshot>,
     /// The store's previous result of the same view, also from before it was closed.
     pub previous: Option<Arc<Snapshot>>,
+    /// It is the first confirmed result of its subscription.
+    pub is_first: bool,
     /// Its index among the device's observations of this view.
     pub ordinal: usize,
     /// `None` if the membership reflects every write to the query's tables.
@@ -74,6 +77,16 @@ pub(crate) struct Overlay {
     pub newer_positions: Vec<Position>,
     /// The subscribed results with the same root table that are not older than this one.
     pub peers: Vec<Arc<Snapshot>>,
+    /// For a derived result that may have taken a retained row from its parent, the parent's positions since it last
+    /// reflected every write. Otherwise empty.
+    pub parent_steps: Vec<Step>,
+}
+
+/// A membership has advanced to `position`, when the store had the writes up to `last_id`.
+#[derive(Clone, Copy)]
+pub(crate) struct Step {
+    pub position: Position,
+    pub last_id: LocalId,
 }
 
 impl Overlay {
@@ -90,6 +103,17 @@ impl Overlay {
 impl Observation {
     pub fn get_pending_writes(&self) -> &[Arc<Write>] {
         self.overlay.as_ref().map_or(&[], |overlay| &overlay.pending)
+    }
+
+    /// The keys of the pending rows that the subscription has not shown just before.
+    pub fn list_new_pending_keys(&self) -> HashSet<u64> {
+        let rows = self.result.get_rows().iter().filter(|row| row.content.has_pending_writes);
+        let mut keys = HashSet::from_iter(rows.map(|row| row.key));
+        let previous = self.previous.iter().filter(|_| !self.is_first);
+        for row in previous.flat_map(|previous| previous.get_rows()) {
+            keys.remove(&row.key);
+        }
+        keys
     }
 
     pub fn describe(&self) -> String {

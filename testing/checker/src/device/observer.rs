@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::freshness::check_stale_time;
-use super::{Observation, Overlay, Position, Reader, Snapshot, Subscription};
+use super::{Observation, Overlay, Position, Reader, Snapshot, Step, Subscription};
 use crate::interface::Rule;
 use crate::log::{Status, SubscriptionId};
 
@@ -36,7 +36,16 @@ impl Reader<'_> {
         is_logged: bool,
     ) -> Observation {
         let (device, time_us) = (self.output.start.device, self.time_us);
-        Observation { device, time_us, result, previous, ordinal: 0, overlay: None, is_logged }
+        Observation {
+            device,
+            time_us,
+            result,
+            previous,
+            is_first: false,
+            ordinal: 0,
+            overlay: None,
+            is_logged,
+        }
     }
 
     /// Observes the results `logged_ids`, and those that their step left unchanged.
@@ -64,17 +73,29 @@ impl Reader<'_> {
             let is_first = subscription.snapshot.replace(result.clone()).is_none();
             let previous = self.store.snapshots.insert(result.view.id, result.clone());
             self.store.confirmed_view_ids.insert(result.view.id);
-            observations.push((self.create_observation(result, previous, is_logged), is_first));
+            self.record_step(&result);
+            let observation = self.create_observation(result, previous, is_logged);
+            observations.push(Observation { is_first, ..observation });
         }
         // An overlay refers to the other results of the same step.
-        for (observation, is_first) in observations {
-            self.add_observation(observation, is_first);
+        for observation in observations {
+            self.add_observation(observation);
         }
     }
 
-    /// `is_first` is true for the first confirmed result of a subscription.
-    fn add_observation(&mut self, mut observation: Observation, is_first: bool) {
-        let result = observation.result.clone();
+    fn record_step(&mut self, result: &Snapshot) {
+        let source = result.view.parent.as_ref().unwrap_or(&result.view);
+        let steps = self.store.steps.entry(source.id).or_default();
+        if steps.last().is_none_or(|last| last.position.state < result.state) {
+            if result.watermark >= result.last_id {
+                steps.clear();
+            }
+            steps.push(Step { position: result.get_position(), last_id: result.last_id });
+        }
+    }
+
+    fn add_observation(&mut self, mut observation: Observation) {
+        let (result, is_first) = (observation.result.clone(), observation.is_first);
         let unreflected = self.store.get_writes_after(result.watermark);
         let has_writes = unreflected.iter().any(|write| write.affects_query(&result.view.query));
         let is_unchanged = (observation.previous.as_ref().filter(|_| !is_first))
@@ -84,7 +105,7 @@ impl Reader<'_> {
             observation.previous.as_ref().is_some_and(|p| p.digest == result.digest);
         let is_needed = observation.is_logged || !is_unchanged || !has_same_rows;
         if has_writes && result.rows.is_some() && is_needed {
-            observation.overlay = Some(self.create_overlay(&result));
+            observation.overlay = Some(self.create_overlay(&observation));
         }
         if let Some((rule, problem)) = problem {
             self.add_violation(rule, format!("{}: {problem}", observation.describe()));
@@ -136,7 +157,13 @@ impl Reader<'_> {
         problem.filter(|_| *is_logged).map(|problem| (Rule::Watermark, format!("it {problem}")))
     }
 
-    fn create_overlay(&mut self, result: &Snapshot) -> Overlay {
+    fn create_overlay(&mut self, observation: &Observation) -> Overlay {
+        let result = &observation.result;
+        let parent = result.view.parent.as_ref();
+        let parent = parent.filter(|_| !observation.list_new_pending_keys().is_empty());
+        let steps = parent.into_iter().flat_map(|parent| &self.store.steps[&parent.id]);
+        let parent_steps =
+            steps.filter(|step| step.position.state <= result.state).copied().collect();
         let unreflected = self.store.get_writes_after(result.watermark);
         let (decided, undecided) =
             unreflected.split_at(unreflected.partition_point(|w| w.local_id <= result.decided_id));
@@ -164,6 +191,7 @@ impl Reader<'_> {
             last_write: unreflected.last().expect("an overlay has a write").clone(),
             newer_positions: positions.into_iter().filter(|p| p.state > result.state).collect(),
             peers: peers.cloned().collect(),
+            parent_steps,
         }
     }
 
@@ -175,7 +203,7 @@ impl Reader<'_> {
         };
         // A new subscription to a derived query is loading while it scans its parent.
         let is_lost = self.store.confirmed_view_ids.remove(&view.id)
-            && (!view.query.is_derived || self.subscriptions[&id].snapshot.is_some());
+            && (view.parent.is_none() || self.subscriptions[&id].snapshot.is_some());
         let problem = if is_lost {
             Some("has lost its confirmed membership")
         } else if result.is_complete || matches!(result.status, Status::Current | Status::Stale) {

@@ -25,6 +25,8 @@ pub(super) struct Evidence {
     pub images: Rows,
     /// Those of them in which the arguments of pending writes falsify a conjunct.
     pub removed_keys: HashSet<u64>,
+    /// The result of [`super::inheritance::find_inherited_rows`].
+    pub inherited_rows: HashMap<u64, Position>,
     pub verdicts: Verdicts,
     pub variants: Vec<Variant>,
 }
@@ -80,9 +82,17 @@ impl Evidence {
         let expected = oracle.select_rows(view, selection, state, pending).await?;
         let written_rows =
             if pending.is_empty() { Arc::default() } else { oracle.written_rows.clone() };
-        let (images, removed_keys, verdicts, variants) = Default::default();
-        let mut evidence =
-            Self { confirmed, expected, written_rows, images, removed_keys, verdicts, variants };
+        let (images, removed_keys, inherited_rows, verdicts, variants) = Default::default();
+        let mut evidence = Self {
+            confirmed,
+            expected,
+            written_rows,
+            images,
+            removed_keys,
+            inherited_rows,
+            verdicts,
+            variants,
+        };
         if !pending.is_empty() && !view.query.is_count() {
             evidence.add_images(oracle, observation).await?;
         }

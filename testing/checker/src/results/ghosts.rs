@@ -22,7 +22,17 @@ pub(super) async fn find_ghost(
             return Ok(Some((Rule::Ghost, message)));
         }
         let peers = observation.overlay.iter().flat_map(|overlay| &overlay.peers);
+        let parent = peers.clone().find(|peer| {
+            view.parent.as_ref().is_some_and(|parent| parent.id == peer.view.id)
+                && peer.get_rows().iter().any(|other| other.key == row.key)
+        });
         for peer in peers.filter(|peer| comparison.is_admitted_but_absent(row.key, peer.state)) {
+            // Whether the parent may keep a row that fails its own filter is judged for its result.
+            if let Some(parent) = parent
+                && excludes_row(oracle, peer, &parent.view, row).await?
+            {
+                continue;
+            }
             if excludes_row(oracle, peer, view, row).await? {
                 let message = format!(
                     "{} enters, although {} shows that it does not match",

@@ -6,6 +6,7 @@ mod evidence;
 mod exact;
 mod ghosts;
 mod incremental;
+mod inheritance;
 mod oracle;
 mod unexplained;
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use comparison::{Comparison, Problem};
 use evidence::{Evidence, collect_keys};
 use futures_util::future::try_join_all;
+use inheritance::find_inherited_rows;
 use oracle::{Oracle, Selection, select_top};
 use unexplained::{Unexplained, check_unexplained};
 
@@ -198,5 +200,7 @@ async fn find_unexplained(
         evidence = Evidence::collect(oracle, observation, Selection::AllMembers).await?;
     }
     evidence.add_verdicts(oracle, observation, overlay).await?;
+    evidence.inherited_rows =
+        find_inherited_rows(oracle, (observation, overlay), &evidence).await?;
     Ok(Some(evidence))
 }

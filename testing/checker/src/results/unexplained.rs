@@ -72,6 +72,7 @@ pub(super) async fn check_unexplained(
             last_copies.clear();
         }
         departures = item.list_departures(item.list_departed_keys(), &departures);
+        departures.extend(&item.evidence.inherited_rows);
         let unconfirmed_keys = item.evidence.list_unconfirmed_keys(&item.observation);
         last_copies = item.list_departures(unconfirmed_keys, &last_copies);
         let mut origins =

@@ -28,6 +28,10 @@ const QUERIES_SQL: &str = "-- name: my_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id;
 -- name: my_stocked_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id AND quantity > 0 ORDER BY id;
+-- name: my_plentiful_items
+    SELECT id, quantity FROM my_items WHERE quantity > 2 ORDER BY id;
+-- name: my_empty_items
+    SELECT id, quantity FROM my_items WHERE quantity = 0 ORDER BY id;
 -- name: my_first_item
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id LIMIT 1;
 -- name: my_scarcest_item

@@ -23,6 +23,50 @@ async fn written_row_stays_until_its_verdict_and_other_reassigned_rows_leave() {
     }
 }
 
+/// The parent is open itself, or only through a derived query that has no row.
+#[tokio::test]
+async fn derived_query_takes_only_a_row_that_its_parent_has_retained_and_that_matched_it() {
+    // The quantity before the reassignment, the one after it, and whether the write precedes the reassignment.
+    let cases: [(i64, i64, bool, Rows, &[Rule]); 6] = [
+        (5, 5, true, &[(1, 4)], &[]),
+        (9, 9, true, &[(1, 8)], &[]),
+        (5, 5, true, &[(1, 4), (2, 5)], &[Rule::Ghost]),
+        (5, 5, true, &[(1, 3)], &[Rule::Ghost]),
+        (2, 9, true, &[(1, 8)], &[Rule::Ghost]),
+        (5, 5, false, &[(1, 4)], &[Rule::Ghost]),
+    ];
+    for open_query in ["my_items", "my_empty_items"] {
+        for (before, after, is_written_first, rows, expected) in cases {
+            let mut run = Run::start_with_query(open_query).await;
+            let select_rows = |rows: &[(i64, i64)]| {
+                if open_query == "my_items" { rows.to_vec() } else { Vec::new() }
+            };
+            run.show_checkpoint(0, &select_rows(&[(1, 5), (2, 5)]));
+            let taken_count = i64::from(is_written_first);
+            if is_written_first {
+                run.save_write(1);
+                run.show_rows(&select_rows(&[(1, 4), (2, 5)]));
+            }
+            run.run_sql(&format!("UPDATE items SET quantity = {before} WHERE id = 1"));
+            run.show_checkpoint(0, &select_rows(&[(1, before - taken_count), (2, 5)]));
+            run.run_sql(&format!("UPDATE items SET owner_id = 8, quantity = {after}"));
+            run.result.is_awaiting_confirmation = is_written_first;
+            run.show_checkpoint(0, &select_rows(&[(1, after - 1)][..taken_count as usize]));
+            if !is_written_first {
+                run.save_write(1);
+            }
+            let position = run.result.position;
+            run.subscribe("my_plentiful_items");
+            (run.result.position, run.result.is_awaiting_confirmation) = (position, true);
+            run.show_rows(rows);
+            run.run_sql("UPDATE items SET touched_at = now()");
+            run.show_checkpoint(0, rows);
+            let context = format!("{open_query} {before} {after} {is_written_first} {rows:?}");
+            assert_eq!(run.list_broken_rules().await, expected, "{context}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn only_the_dependents_of_a_written_row_stay_with_it() {
     let cases: [(Rows, &[Rule]); 2] = [(&[(11, 1)], &[]), (&[(11, 1), (12, 2)], &[Rule::Ghost])];
@@ -194,6 +238,36 @@ async fn accepted_claim_admits_no_row_against_a_newer_list() {
         (run.result.position, run.result.watermark) = (position, 0);
         run.show_rows(rows);
         assert_eq!(run.list_broken_rules().await, expected, "{peer} {rows:?}");
+    }
+}
+
+/// As above, for a derived query. Its parent has shown the claim before the newer list, or opens after it.
+#[tokio::test]
+async fn derived_query_takes_a_row_against_a_newer_list_only_from_its_parent() {
+    let (with_item, without_item): (Rows, Rows) = (&[(1, 5), (2, 5), (3, 5)], &[(1, 5), (2, 5)]);
+    for (is_parent_open, expected) in [(true, &[][..]), (false, &[Rule::Ghost])] {
+        let mut run = Run::start().await;
+        run.run_sql("INSERT INTO items VALUES (3, 8, 5)");
+        run.show_checkpoint(0, without_item);
+        let position = run.result.position;
+        if !is_parent_open {
+            run.log(Event::Unsubscribe { subscription: 0 });
+        }
+        run.save_mutation("claim_item", 3);
+        if is_parent_open {
+            run.show_rows(with_item);
+        }
+        run.decide_write("UPDATE items SET owner_id = 7 WHERE id = 3", false);
+        run.run_sql("UPDATE items SET owner_id = 9 WHERE id = 3");
+        run.subscribe("all_items");
+        run.show_checkpoint(1, &[(1, 7), (2, 7), (3, 9)]);
+        let parent_rows = if is_parent_open { with_item } else { without_item };
+        for (query, rows) in [("my_items", parent_rows), ("my_plentiful_items", with_item)] {
+            run.subscribe(query);
+            (run.result.position, run.result.watermark) = (position, 0);
+            run.show_rows(rows);
+        }
+        assert_eq!(run.list_broken_rules().await, expected, "{is_parent_open}");
     }
 }
 

@@ -1,5 +1,7 @@
 //! No row enters a result while the device's newest confirmed data shows that it does not match.
 
+use std::rc::Rc;
+
 use muster_plan::{
     Action, ColumnRef, Expr, Output, QueryPlan, RowScope, Truth, Value, evaluate_conjuncts,
 };
@@ -8,6 +10,7 @@ use serde_json::Value as Json;
 use super::observed::Shown;
 use super::pending::{Target, list_targets};
 use crate::application::bind_query;
+use crate::database::Commit;
 use crate::world::{Step, World};
 use crate::{Promise, Violation};
 
@@ -52,6 +55,28 @@ fn can_admit(target: &Target, plan: &QueryPlan, key: &[u8]) -> bool {
             || target.write.reported_at.is_some())
 }
 
+/// Evaluates `conjuncts` of the root of `shown` on the `values` of a row of `plan`, which has the same root table.
+fn test_conjuncts(
+    shown: &Shown,
+    conjuncts: &[Expr],
+    (plan, values): (&QueryPlan, &[Value]),
+    is_unknown: &dyn Fn(&str) -> bool,
+) -> Truth {
+    let get_value = |name: &str| {
+        let index = plan.fields.iter().position(|field| {
+            matches!(field.expr, Expr::Column(ColumnRef { source: 0, column })
+                if &*plan.sources[0].table.columns[column].name == name)
+        });
+        values.get(index.filter(|_| !is_unknown(name))?).cloned()
+    };
+    let columns = shown.plan.sources[0].table.columns.iter();
+    let row: Vec<Value> =
+        columns.map(|column| get_value(&column.name).unwrap_or(Value::Unknown)).collect();
+    let parameters = bind_query(shown.plan, shown.user_id);
+    evaluate_conjuncts(conjuncts, &RowScope { row: &row, parameters: &parameters })
+        .unwrap_or(Truth::Unknown)
+}
+
 impl World {
     pub(super) fn check_entering_rows(
         &self,
@@ -82,6 +107,9 @@ impl World {
                 continue;
             }
             let targets = list_targets(self.get_unreflected_writes(device, shown), shown.plan);
+            if row.has_pending_writes() && self.is_inherited(device, shown, &targets, key) {
+                continue;
+            }
             if !targets.iter().any(|target| can_admit(target, shown.plan, key)) {
                 let detail = format!(
                     "device {device} shows {shown}; no write can admit {:?}",
@@ -105,6 +133,46 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// Whether `shown` is derived from a result that retains the row `key`, and the row owes its match to no change
+    /// of another writer since it left: the filter holds for the retained values, and its conjuncts that read no
+    /// assigned column have held in a state in which the parent had the row.
+    fn is_inherited(&self, device: usize, shown: &Shown, targets: &[Target], key: &[u8]) -> bool {
+        let catalog = self.application.get_catalog();
+        let parent_id = catalog.find_query(&shown.plan.name).and_then(|plan| plan.parent);
+        let parent = (parent_id.and_then(|id| self.application.find_plan(id)))
+            .and_then(|plan| self.devices[device].observed.shown.get(&plan.name))
+            .filter(|parent| parent.is_live);
+        let Some(parent) = parent else { return false };
+        let targets = Vec::from_iter(targets.iter().filter(|target| {
+            target.write.reported_at.is_none() && target.is_root_row(shown.plan, key)
+        }));
+        let is_assigned =
+            |name: &str| targets.iter().any(|target| target.find_assignment(name).is_some());
+        let (inherited, filter) = (list_conjuncts(parent.plan), &shown.plan.sources[0].filter);
+        let conjuncts = filter.iter().zip(list_conjuncts(shown.plan));
+        let own_filter = Vec::from_iter(
+            conjuncts.filter(|(_, json)| !inherited.contains(json)).map(|(expr, _)| expr.clone()),
+        );
+        let test_row = |values: &[Value], is_unknown: &dyn Fn(&str) -> bool| {
+            test_conjuncts(shown, &own_filter, (parent.plan, values), is_unknown)
+        };
+        let has_matched = |commit: &Rc<Commit>| {
+            let runs = [
+                self.run_query(parent.plan, parent.user_id, commit),
+                self.predict_result(device, parent, commit),
+            ];
+            let mut rows = runs.iter().flat_map(|run| &run.unlimited_result);
+            rows.any(|row| row.key == key && test_row(&row.values, &is_assigned) != Truth::NotTrue)
+        };
+        let mut retained_rows = parent.result.rows.iter().filter(|row| row.get_key() == key);
+        shown.result.is_awaiting_confirmation
+            && !targets.is_empty()
+            && retained_rows.any(|row| test_row(row.get_values(), &|_| false) == Truth::True)
+            && (self.primary.list_states_between(&self.list_known_positions(device, parent)))
+                .iter()
+                .any(has_matched)
     }
 
     /// Whether the membership of `other` proves that the root row `key` does not match `shown`, even
@@ -143,19 +211,7 @@ impl World {
                 && !other_root.filter.iter().any(|conjunct| conjunct.contains(reads_assigned))
                 && list_conjuncts(other.plan).iter().all(|conjunct| conjuncts.contains(conjunct)));
         };
-        let get_value = |name: &str| {
-            let index = other.plan.fields.iter().position(|field| {
-                matches!(field.expr, Expr::Column(ColumnRef { source: 0, column })
-                    if &*other_root.table.columns[column].name == name)
-            });
-            member.values.get(index.filter(|_| !is_assigned(name))?).cloned()
-        };
-        let columns = root.table.columns.iter();
-        let row: Vec<Value> =
-            columns.map(|column| get_value(&column.name).unwrap_or(Value::Unknown)).collect();
-        let parameters = bind_query(shown.plan, shown.user_id);
-        let truth =
-            evaluate_conjuncts(&root.filter, &RowScope { row: &row, parameters: &parameters });
-        Ok(truth == Ok(Truth::NotTrue))
+        let row = (other.plan, &member.values[..]);
+        Ok(test_conjuncts(shown, &root.filter, row, &is_assigned) == Truth::NotTrue)
     }
 }

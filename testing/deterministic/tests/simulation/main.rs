@@ -99,6 +99,11 @@ fn skipping_admission_shows_a_ghost() {
 }
 
 #[test]
+fn retained_row_that_enters_a_derived_query_through_another_writer_is_a_ghost() {
+    assert_detected(Promise::NoGhost, |options| options.device_faults.skip_former_match = true);
+}
+
+#[test]
 fn sending_an_unready_view_as_empty_violates_p5() {
     assert_detected(Promise::P5, |options| options.engine_faults.send_unready_view_as_empty = true);
 }

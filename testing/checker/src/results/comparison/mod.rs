@@ -41,7 +41,7 @@ pub(super) struct Comparison<'a> {
     shown: RowIndex<'a>,
     confirmed: RowIndex<'a>,
     expected: RowIndex<'a>,
-    /// The rows of the view's previous result.
+    /// The rows of the view's previous result, and the shown ones that its parent has retained.
     previous_keys: HashSet<u64>,
     limit: usize,
 }
@@ -50,6 +50,8 @@ impl<'a> Comparison<'a> {
     pub fn new(observation: &'a Observation, evidence: &'a Evidence) -> Self {
         let result = &*observation.result;
         let previous_rows = observation.previous.as_ref().map(|previous| previous.get_rows());
+        let mut previous_keys = collect_keys(previous_rows.unwrap_or_default());
+        previous_keys.extend(evidence.inherited_rows.keys());
         Self {
             observation,
             result,
@@ -58,7 +60,7 @@ impl<'a> Comparison<'a> {
             shown: index_rows(result.get_rows()),
             confirmed: index_rows(&evidence.confirmed),
             expected: index_rows(&evidence.expected),
-            previous_keys: collect_keys(previous_rows.unwrap_or_default()),
+            previous_keys,
             limit: result.view.get_limit().unwrap_or(usize::MAX),
         }
     }
