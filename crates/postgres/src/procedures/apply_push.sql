@@ -538,6 +538,8 @@ DECLARE
     mutation_id bigint;
 BEGIN
     PERFORM muster.apply_push('', NULL, NULL, NULL, NULL, 1, NULL, '', '{}', '{}', '{}', '{}', '{}', '{}', '{}', '{}', NULL, NULL);
+    -- A crash or a failover may lose the stored states.
+    PERFORM set_config('muster.stores_states', 'on', true), set_config('synchronous_commit', 'off', true);
     FOREACH mutation_id IN ARRAY mutation_ids LOOP
         EXIT WHEN clock_timestamp() > statement_timestamp() + interval '250 ms';
         PERFORM muster.get_state(mutation_id);

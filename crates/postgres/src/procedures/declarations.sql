@@ -21,7 +21,7 @@ BEGIN
                 WHERE attgenerated = '' AND NOT starts_with(adbin, '{CONST ')
                 UNION ALL
                 SELECT ev_class, concat_ws(' ', rulename, ARRAY(SELECT DISTINCT proname FROM muster.list_called_functions(ev_action) ORDER BY 1))
-                FROM pg_rewrite WHERE ev_class >= 16384
+                FROM pg_rewrite WHERE ev_class >= 16384 AND ev_class NOT IN (SELECT oid FROM pg_class WHERE relnamespace = 'muster'::regnamespace)
                 UNION ALL
                 SELECT conrelid, refobjid::regproc::text FROM pg_constraint AS checked
                 JOIN pg_depend ON (classid, objid, refclassid) = (checked.tableoid, checked.oid, 'pg_proc'::regclass)

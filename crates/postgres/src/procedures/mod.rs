@@ -159,6 +159,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("bindings.sql")
         + include_str!("claims.sql")
         + include_str!("states.sql")
+        + include_str!("stored_states.sql")
         + &format!(
             "CALL muster.bind_mutations('{{{0}}}');\nCALL muster.bind_declarations('{{{0}}}');\n",
             join(compiled_ids, |id| id.to_string())

@@ -22,7 +22,8 @@
 --   may_skip, inexact_scopes, has_conditional_version    described in skipped_rows.sql
 --   effect_scope          the result of muster.describe_effect_scope
 --   name_version          the result of muster.read_name_version for `words` and `has_application_calls`
--- muster.read_transaction_state combines those of a transaction's calls, so it must know each member.
+-- muster.read_transaction_state combines those of a transaction's calls, so it must know each member. muster.read_schema_version must
+-- change with all that a state depends on.
 
 -- The SQL that gives the deferrable constraints which `statements` can reach their initial modes, or NULL if there are none.
 CREATE OR REPLACE FUNCTION muster.format_constraint_modes(statements jsonb, reaches_any_table boolean) RETURNS text
@@ -139,7 +140,7 @@ END $$;
 CREATE OR REPLACE FUNCTION muster.cache_state(mutation_id bigint, VARIADIC tables regclass[])
 RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-    RETURN muster.read_state(mutation_id);
+    RETURN muster.load_state(mutation_id);
 END $$;
 
 -- The present state. An error in reading it is its `change`.

@@ -59,6 +59,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/23_move_proofs.sql"),
     include_str!("migrations/24_dependent_writes.sql"),
     include_str!("migrations/25_table_origins.sql"),
+    include_str!("migrations/26_mutation_states.sql"),
 ];
 /// The versions of releases 0.3.0 and 0.4.0, which take the number of rows in `muster.migrations` for the version. Their
 /// nodes keep running beside the later migrations, which therefore only add to the schema. So an upgrade from either or
@@ -274,7 +275,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT USAGE ON SCHEMA muster TO {role}"),
         format!("GRANT SELECT ON ALL TABLES IN SCHEMA muster TO {role}"),
         format!("GRANT EXECUTE ON ALL ROUTINES IN SCHEMA muster TO {role}"),
-        format!("GRANT INSERT, UPDATE ON muster.write_streams TO {role}"),
+        format!("GRANT INSERT, UPDATE ON muster.write_streams, muster.mutation_states TO {role}"),
         format!("GRANT INSERT, UPDATE, DELETE ON muster.relays TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.set_snapshots, muster.set_positions, \

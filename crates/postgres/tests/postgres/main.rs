@@ -18,6 +18,7 @@ mod push_differential;
 mod push_forms;
 mod push_replays;
 mod push_sharing;
+mod push_states;
 mod push_transactions;
 mod push_verdicts;
 mod relay;

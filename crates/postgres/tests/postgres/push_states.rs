@@ -1,0 +1,42 @@
+//! New sessions take the mutations' states from `muster.mutation_states`, but never an outdated one.
+
+use crate::support::*;
+
+const WARM_SQL: &str = "SELECT muster.warm_session(ARRAY(SELECT id FROM muster.mutations))";
+/// The number of states that a new session computes, and whether all equal those that the system catalogs give.
+const COMPARISON_SQL: &str = "
+    BEGIN;
+    SET track_functions = 'all';
+    CREATE TEMPORARY TABLE states AS SELECT id, muster.get_state(id) AS state FROM muster.mutations;
+    SELECT coalesce(pg_stat_get_xact_function_calls('muster.read_state'::regproc), 0);
+    SELECT bool_and(state = muster.read_state(id)) FROM states;
+    COMMIT";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_session_computes_states_only_after_a_change_of_the_schema() {
+    let fixture = Fixture::start().await;
+    let mutation_count = fixture.run_sql("SELECT count(*) FROM muster.mutations");
+    fixture.run_sql(WARM_SQL);
+    for sql in [
+        "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
+        "CREATE TRIGGER keep_row BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION keep_row()",
+        "CREATE TRIGGER keep_new_row BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION keep_row()",
+        "ALTER FUNCTION keep_row RENAME TO return_row",
+        "DROP FUNCTION return_row CASCADE",
+        "ALTER TABLE items ADD created_at timestamptz",
+        "ALTER TABLE items ALTER created_at SET DEFAULT now()",
+        "ALTER TABLE items ADD CHECK (quantity < 1000)",
+        "ALTER TABLE items ALTER quantity TYPE bigint",
+        "CREATE RULE notify_items AS ON DELETE TO items DO ALSO NOTIFY items",
+        "CREATE ROLE reader",
+        "UPDATE muster.mutations SET shared_functions = '[[\"now\"]]'",
+        // A loaded dump has other xids.
+        "UPDATE muster.mutation_states SET state = state",
+    ] {
+        fixture.run_sql("ANALYZE");
+        assert_eq!(fixture.run_sql(COMPARISON_SQL), "0\nt", "before {sql}");
+        fixture.run_sql(sql);
+        assert_eq!(fixture.run_sql(COMPARISON_SQL), format!("{mutation_count}\nt"), "{sql}");
+        fixture.run_sql(WARM_SQL);
+    }
+}
