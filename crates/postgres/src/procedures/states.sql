@@ -169,6 +169,7 @@ DECLARE
 BEGIN
     FOR index IN 1 .. coalesce(cardinality(mutation_ids), 0) LOOP
         state := muster.get_cached_state(mutation_ids[index]);
+        CONTINUE WHEN state = states[index];
         IF state ? 'change' OR state -> 'is_outdated' <> states[index] -> 'is_outdated'
             OR is_shared AND NOT states[index] ? 'commits_alone' AND state - 'name_version' <> states[index] - 'name_version'
         THEN
