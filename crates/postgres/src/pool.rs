@@ -50,7 +50,7 @@ const WRITE_SETTINGS_SQL: &str = "
     FROM (SELECT jsonb_object_agg(name, setting) FILTER (WHERE source = 'session'),
                  min(replace(reset_val, 'read uncommitted', 'read committed')) FILTER (WHERE name = 'default_transaction_isolation')
           FROM pg_settings) AS own (settings, isolation)";
-const RESET_SQL: &str = "SELECT muster.reset_session($1)";
+const RESET_SQL: &str = "SELECT muster.clean_session($1)";
 /// For statements whose futures may be dropped. The server ends them when their connection closes.
 pub(crate) const CONNECTION_CHECK_SQL: &str = "SET client_connection_check_interval = '1s'";
 /// The setting exists from PostgreSQL 17 on. It also ends a walsender in a long transaction.

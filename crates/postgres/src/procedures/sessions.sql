@@ -30,15 +30,11 @@ BEGIN
 END $$;
 
 -- Undoes whatever the application's code has done to the session. `settings` is a JSON object with those of the node, which
--- the setting muster.session_settings also gets. A committed transaction that has run no code since its own reset sets muster.is_reset.
+-- the setting muster.session_settings also gets.
 CREATE OR REPLACE FUNCTION muster.reset_session(settings text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     unused pg_catalog.text;
 BEGIN
-    IF pg_catalog.current_setting('muster.is_reset', true) OPERATOR(pg_catalog.=) 'on' THEN
-        RESET muster.is_reset;
-        RETURN;
-    END IF;
     SET SESSION AUTHORIZATION DEFAULT;
     RESET ROLE;
     RESET ALL;
@@ -46,6 +42,19 @@ BEGIN
     PERFORM set_config(key, value, false) FROM json_each_text(settings::json);
     EXECUTE 'CLOSE ALL';
     unused := concat(set_config('muster.session_settings', settings, false), muster.release_session_state());
+END $$;
+
+-- The node calls this after each push that can have run the application's code. A committed transaction that has run none since
+-- its own reset has set muster.is_reset.
+CREATE OR REPLACE FUNCTION muster.clean_session(settings text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    unused pg_catalog.text;
+BEGIN
+    IF pg_catalog.current_setting('muster.is_reset', true) OPERATOR(pg_catalog.=) 'on' THEN
+        RESET muster.is_reset;
+    ELSE
+        unused := muster.reset_session(settings);
+    END IF;
 END $$;
 
 -- The value of row_security for a write that runs the application's code. With `off`, a policy on this role is an error and never
