@@ -230,25 +230,38 @@ INSERT INTO tickets (id) VALUES (:id);
 -- shared transaction: now
 INSERT INTO dated (id) VALUES (:id);";
 
-/// Pushes a write of each of `names`, with its index as the id, and returns the ids of each transaction.
-async fn push_and_list_transactions(extra_sql: &str, names: &[&str]) -> (Fixture, String) {
+/// Pushes a write of each of `names`, with its index as the id, until exactly those of `first_ids` begin a transaction.
+/// A slow transaction can end early, but those always begin one.
+async fn push_until_divided(extra_sql: &str, names: &[&str], first_ids: &[&str]) -> Fixture {
     let schema = format!("{SCHEMA}{TABLES_SQL}{LEAKING_TRIGGER_SQL}{extra_sql}");
     let fixture =
         Fixture::start_with(&schema, QUERIES, &(format_edit("") + FOLLOWING_MUTATIONS)).await;
     let options = Options { push_connection_count: 1, ..Options::new(&fixture.server.get_url()) };
-    let node = Node::start(options).await;
-    let mutations =
-        (0..).zip(names).map(|(id, name)| create_mutation(&fixture.catalog, name, &[("id", id)]));
-    let mut request = create_push(1, 1, mutations.collect());
-    request.claims_json = r#"{"sub": "own"}"#.into();
-    push_until_decided(&node.database, request).await;
-    let transactions = fixture.run_sql(
-        "SELECT string_agg(id::text, ' ' ORDER BY id) FROM (
-             SELECT id, xmin FROM history UNION ALL SELECT id, xmin FROM stamps
-             UNION ALL SELECT id, xmin FROM tickets UNION ALL SELECT id, xmin FROM dated) AS writes (id, row_xid)
-         GROUP BY pg_xact_commit_timestamp(row_xid) ORDER BY min(id)",
-    );
-    (fixture, transactions)
+    let mut node = Node::start(options).await;
+    node.events.close();
+    for device in 1..=20 {
+        fixture.run_sql(
+            "DELETE FROM history; DELETE FROM stamps; DELETE FROM tickets; DELETE FROM dated",
+        );
+        let mutations = (0..)
+            .zip(names)
+            .map(|(id, name)| create_mutation(&fixture.catalog, name, &[("id", id)]));
+        let mut request = create_push(device, 1, mutations.collect());
+        request.claims_json = r#"{"sub": "own"}"#.into();
+        push_until_decided(&node.database, request).await;
+        let output = fixture.run_sql(
+            "SELECT min(id) FROM (
+                 SELECT id, xmin FROM history UNION ALL SELECT id, xmin FROM stamps
+                 UNION ALL SELECT id, xmin FROM tickets UNION ALL SELECT id, xmin FROM dated) AS writes (id, row_xid)
+             GROUP BY pg_xact_commit_timestamp(row_xid) ORDER BY 1",
+        );
+        let actual_ids = Vec::from_iter(output.lines());
+        assert!(first_ids.iter().all(|id| actual_ids.contains(id)), "{actual_ids:?}");
+        if actual_ids == first_ids {
+            return fixture;
+        }
+    }
+    panic!("each push had more transactions than {first_ids:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -266,18 +279,15 @@ async fn writes_without_an_observing_function_follow_one_that_commits_alone_in_a
         "add_dated",
         "add_stamp",
     ];
-    let (fixture, transactions) = push_and_list_transactions("", &names).await;
-    assert_eq!(transactions, "0\n1 2 3\n4 5\n6\n7 8\n9 10");
-    let sql = "SELECT DISTINCT local_time FROM stamps;
+    let fixture = push_until_divided("", &names, &["0", "1", "4", "6", "7", "9"]).await;
+    let sql = "SELECT string_agg(local_time, ' ') FROM stamps;
                SELECT subject FROM tickets UNION SELECT subject FROM history";
-    assert_eq!(fixture.run_sql(sql), "00\nown");
+    assert_eq!(fixture.run_sql(sql), "00 00 00 00 00\nown");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_write_follows_one_that_commits_alone_if_a_trigger_can_be_deferred() {
     let sql = "CREATE CONSTRAINT TRIGGER deferred AFTER DELETE ON history DEFERRABLE
                FOR EACH ROW EXECUTE FUNCTION set_time()";
-    let (_, transactions) =
-        push_and_list_transactions(sql, &["edit", "add_stamp", "add_stamp"]).await;
-    assert_eq!(transactions, "0\n1 2");
+    push_until_divided(sql, &["edit", "add_stamp", "add_stamp"], &["0", "1"]).await;
 }

@@ -2,7 +2,9 @@
 
 use crate::support::*;
 
-const WARM_SQL: &str = "SELECT muster.warm_session(ARRAY(SELECT id FROM muster.mutations))";
+/// Stores the states as `muster.warm_session` does, without its time limit.
+const STORE_SQL: &str =
+    "SET muster.stores_states = on; SELECT muster.get_state(id) FROM muster.mutations";
 /// The number of states that a new session computes, and whether all equal those that the system catalogs give.
 const COMPARISON_SQL: &str = "
     BEGIN;
@@ -16,7 +18,11 @@ const COMPARISON_SQL: &str = "
 async fn new_session_computes_states_only_after_a_change_of_the_schema() {
     let fixture = Fixture::start().await;
     let mutation_count = fixture.run_sql("SELECT count(*) FROM muster.mutations");
-    fixture.run_sql(WARM_SQL);
+    let client = fixture.connect().await;
+    let condition = "(SELECT count(mutation_id) > 0 FROM muster.warm_session(ARRAY(SELECT id FROM muster.mutations))
+                     LEFT JOIN muster.mutation_states ON true)";
+    wait_for_sql(&client, condition).await;
+    fixture.run_sql(STORE_SQL);
     for sql in [
         "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
         "CREATE TRIGGER keep_row BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION keep_row()",
@@ -37,6 +43,6 @@ async fn new_session_computes_states_only_after_a_change_of_the_schema() {
         assert_eq!(fixture.run_sql(COMPARISON_SQL), "0\nt", "before {sql}");
         fixture.run_sql(sql);
         assert_eq!(fixture.run_sql(COMPARISON_SQL), format!("{mutation_count}\nt"), "{sql}");
-        fixture.run_sql(WARM_SQL);
+        fixture.run_sql(STORE_SQL);
     }
 }
