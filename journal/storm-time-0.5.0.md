@@ -19,7 +19,7 @@ kept within a millisecond. Each case is one run with `seed=1`. `testing/sample_m
 
 **The limit** of a device is two round trips of 80 ms, its measured bytes at 2 Mbit/s without summaries, 0.118 ms for each write, and 5 ms for the commit and the standby. Nothing overlaps in it, and nothing queues.
 The 0.118 ms are **the bare statements**: Wicklow's `mutations.sql` in a PL/pgSQL loop, without Muster, savepoints or a standby, on one of T1's primaries and its seed. They were 5,000 backlogs of 60 writes from
-`push_benchmark`'s generator, whose mix is not quite the simulator's, in one transaction each and four sessions. The two halves took 128 and 105 us of CPU per write.
+`push_benchmark`'s generator, whose mix is not quite the simulator's, in one transaction each and four sessions. The two halves took 128 and 105 us of CPU per write. A slower machine, with another shard's seed, took 195 and 157.
 
 ## T1 before the work on speed
 
@@ -56,7 +56,7 @@ Shares of the cores up to the 90%. Sending is the tunnel's process; a program's 
 | Devices | What they have in common | Mean time; limit |
 |---|---|---|
 | 103 | 200 writes or more, 442 on average. A write adds 0.87 ms, because its upload and download (0.30) and its execution (0.57) follow each other | 802; 453 ms |
-| 51 | They downloaded 181 kB in place of 15, nine in ten after summaries. 46 are in two runs of neighbouring devices on one shard, so probably of two depots. These are all the times above 1.0 s | 1,323; 922 ms |
+| 51 | They downloaded 181 kB in place of 15, nine in ten after summaries. 46 are in two runs of neighbouring devices on one shard, so probably of two depots. These are the 46 longest times | 1,323; 922 ms |
 | 14 | Summaries alone | 747; 351 ms |
 | 34 | The first two seconds on two shards (22), and two seconds on a third (10) | 779; 266 ms |
 
