@@ -8,7 +8,7 @@ One 32-core machine holds a tenth of the fleet, and its standby answers in micro
 |---|---|
 | How far is T1 from the hardware's limit at 300 million rows and 40,000 devices, and why are the last devices last? | 4 shards with `plans/full.toml`: 36 machines, 240 cores |
 | What stops one 8-core primary from taking the whole fleet's storm (T14)? | `plans/sustained.toml`: 13 machines, 100 cores |
-| Does a shard stay right and keep its throughput with 500 writes on every device (T5)? | One shard of `plans/full.toml`: 9 machines, 60 cores |
+| Does a shard stay right and keep its throughput with 500 writes on every device (T5)? | `plans/shard_overload.toml`: 14 machines, 100 cores |
 | Does it stay right when its primary dies at the peak (T4)? | `plans/shard_failover.toml`: 10 machines, 72 cores |
 
 ## Method
@@ -84,3 +84,12 @@ The same commit, with 0 violations among 727,000 checked results. The bare state
 
 **The last were last because they waited for others:** the slowest 1% all arrived from 53 to 58 s, behind the longest queue, with ordinary backlogs (89 writes). Devices with under 20 writes pass that queue, and typically took 0.5 s.
 The relay's machine lost a quarter of its time, so at 52 s that node sent 3,200 settled devices to its peers, and from 118 s on 64 a second were moved back. The 12 that were being moved when the run ended appear as infinite recoveries.
+
+## T5 and T4 before the work on speed
+
+The same commit. Nothing crashed, hung or answered wrongly in Muster.
+
+| Case | Result | Where the time went |
+|---|---|---|
+| T5, with five device hosts. **Not checked** | The last device after 198 s; 12,700 writes/s. The bare statements need 37 s of 8 cores, so the limit is the 60 s of arrivals | The primary was 90% busy, at 0.52 ms per write. The device hosts were 77% busy, and a waiting device downloaded 650 kB of others' changes |
+| T4; 0 violations | Lists 0.42 s typically, and 8.5 s at p99. The limit is the 5 s without a primary plus T1's | The slowest 1% arrived from 29 to 32 s. Those from 42 to 48 s still took 1.6 s, and the queue was gone by 48 s. The new primary's buffers were cold: its sessions waited for reads ten times as much as T1's |
