@@ -25,22 +25,35 @@ The *new limit* is the first three changes below. It then borrowed connections f
 
 Near saturation a few CPU seconds move the p99 by a second, so one run proves little. The first row is probably the host's, and is no measure of a gain.
 
+## At the full load
+
+These runs had S1's 119,819 writes, cheaper writes and all the changes below, but borrowed from commits of 10 ms on. **They miss their targets.** Each is one run, with 0 violations.
+
+| Case | Lists p50 / p99, s | Push sessions | Their CPU; wait for a core, s | Primary's busy cores | CPU that the host withheld, s |
+|---|---|---|---|---|---|
+| S1 | 0.52 / 1.11 | 32 | 35.5; 22 | 7.2 | 11 |
+| S3 | 0.67 / 2.24 | 41 | 38.5; 28 | 7.4 | 4 |
+| S5. It followed an interrupted run, and the device hosts were over 70% busy | 1.90 / 6.08 | 40 | 45.9; 63 | 7.1 | 19 |
+
+The primary is saturated in all three, so each further CPU second is a queue. S3 needed only about 22 sessions at a time, and S5's further ones made its writes dearer. The threshold
+was raised to 60 ms after these runs, and that was not timed. A run with 500 writes on each of 1,200 devices did not end within its limit of 230 s, and left no output, so T5 is not measured.
+
 ## Changes
 
 | Change | Why | Gain by itself |
 |---|---|---|
 | `muster.push_writes` sends a notice before its commit, and the transaction then stops counting | The limit was on running transactions, with a learned ratio to the executing ones. Commits end in groups, so executions began in groups | Not timed apart from the next two. With them, S3 went from 1.14 to 0.81 s |
 | [A new session counts until it is blocked, and is no sample](bugs/new-sessions-escaped-the-push-limit.md) | Its slow first transactions raised the limit, which opened more sessions | The same |
-| Pushes borrow unused read connections while commits take at least 10 ms, and longer than the execution | 30 connections allow 333 transactions a second only up to 90 ms each. They can have 60 of the default 80 | None is established: S3 used 20 to 22 connections on average |
+| Pushes borrow unused read connections while commits take at least 60 ms, and longer than the execution | 30 connections allow 333 transactions a second only up to 90 ms each. They can have 60 of the default 80 | None is established: S3 used 20 to 22 connections on average |
 | The extra transactions of a node are at most a quarter of its limit, or one. Beyond three nodes, the first and the extra counts are divided | A long queue raised the limit, which made each write dearer and the queue longer | With a plain limit of one: 19,800 writes a second in place of 17,800 |
 | Nodes on the same cores use one partition per core between them | 60 partitions tested every change and made their own small fetches | S5 went from 3.91 to 0.78 s |
 | A node warms all its push sessions | With two, one stayed cold | Not timed. It was in all the runs above |
 
 ## Wrong guesses
 
-- **That the limit per node causes S5.** With the old limit and 12 partitions in place of 60, S5 was 1.26 times S1. The partitions cost the nodes 7 CPU seconds, and the primary 2.6 in fetches.
+- **That the limit per node causes S5.** With the old limit and 12 partitions in place of 60, S5 was 1.26 times S1 at the lower load. The partitions cost the nodes 7 CPU seconds, and the primary 2.6 in fetches.
 - **That more connections cannot hurt once the limit protects the cores.** With 12 nodes, borrowing doubled the sessions, and the p99 with them. A new session is costly, and the pool of two had been the only
-  effective limit. Hence the two conditions: by the samples, a commit with a local standby took 5 to 12 ms, and less than its execution.
+  effective limit. A threshold of 10 ms still gave 40 sessions at the full load, so it is 60 ms.
 - **That T14 lacks connections.** A later run on separate machines had 13.9 sessions running and 8.6 waiting for a commit, on a primary that was 92% busy. Its limit is the CPU per write.
 
 ## Not built

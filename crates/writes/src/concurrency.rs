@@ -32,9 +32,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_millis(1);
 const SAMPLE_TIME_MAX: Duration = Duration::from_millis(100);
 /// One slow transaction does not stop a node's other backlogs.
 const RUNNING_COUNT_MIN: usize = 2;
-/// A commit is slow if it takes this long, and longer than the execution. A shorter one mostly waits for a core,
-/// so further connections would only add sessions with empty caches.
-const SLOW_COMMIT_TIME: Duration = Duration::from_millis(10);
+/// A commit is slow if it takes this long, and longer than the execution. With shorter ones the default
+/// connections suffice, and further ones would only add sessions with empty caches.
+const SLOW_COMMIT_TIME: Duration = Duration::from_millis(60);
 /// The required connections per mean running transaction.
 const BURST_FACTOR: f64 = 1.4;
 
@@ -344,7 +344,7 @@ mod tests {
     #[test]
     fn only_slow_commits_require_connections() {
         let duration = Duration::from_millis(10);
-        for (commit_ms, expected_count) in [(2, 0), (40, 10)] {
+        for (commit_ms, expected_count) in [(2, 0), (40, 0), (100, 23)] {
             let (mut limit, mut now) = (ConcurrencyLimit::default(), PERIOD);
             for _ in 0..10 {
                 let admission = limit.add_transaction(WRITE_COUNT, QUEUE_TIME, now);
