@@ -15,4 +15,6 @@ muster-sim run workloads/boards.toml --set seed=11 --set online.query_changes_pe
 | A list lacks a row | `my_recently_touched_cards`, `my_started_projects` |
 | A written row enters, although another list shows that it does not match | `my_next_cards`, `my_cards_in_state` |
 
-**Open.** It is not known whether the device or the checker is wrong. The runs depend on timing, so there is no deterministic test.
+**Open.** The runs depend on timing, so there is no deterministic test. One count was followed in its device's log. A card with a pending write had lost its owner and become `open`,
+as another list showed. The extra row is probably that card, retained and counted by its newest copy, as the display rules prescribe. The checker reads such copies only for lists.
+For the other reports it is not known whether the device or the checker is wrong.
