@@ -33,6 +33,10 @@ Each read all relations' statistics twice (440 us each), and planned a query for
 
 In the run with 349 us, Wicklow with its annotations took 325. On separate machines, the first change and others' work took T14 from 0.62 to 0.42 ms per write, where 0.4.0 has 0.39.
 
+Whole storms with 3/8 of S1's devices and cores had no violation, but shared their cores with builds and tests, and decide nothing about time. S1 took 23, 23 and 51 s
+of database CPU (p99 3.0, 5.4 and 11.9 s). Without `-- after restore:` it took 34, 40, 28 and 38 s (10.0, 7.7, 12.8 and 10.6 s). The second of those counted calls: no trace, and
+one `apply_push` more than its 867 pushes. One run of S1 on an idle machine, with others' changes, took 48 s and 1.11 s.
+
 ## What the omitted checks cost
 
 They serve only later transactions. A backlog that ends early is rolled back and repeated with them, so its verdicts stay, and its first part runs twice. A write that
