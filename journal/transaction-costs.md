@@ -77,10 +77,14 @@ Beside 420 calls, 40 ended in a lock timeout. One core for a third of the writes
 **Deferring the hot statement was built, and undone.** If a long transaction needed a contended row only for a write's last statement, that statement and its lock moved to the end of the transaction.
 The catalogs and PostgreSQL's block counters proved that no write in between used the table. Otherwise the push ran in its own order. Its tests passed, and the storms had no violation, and in S7 the same number of rejections.
 But S7 fell to **5,243 writes a second.** In a smaller run, most deferring transactions ended within their first 100 writes, and the rest of each backlog took its locks as before. The others then waited for those
-at their end, and 27 calls ended in a lock timeout beside 276 others. The times suggest that a repetition with `checks_targets` ends them, since it observes each `log_part`. That was not confirmed.
+at their end, and 27 calls ended in a lock timeout beside 276 others.
 
-**Wrong guess:** that the fallback would be rare. With two orders of locking on one row, a few fallbacks also make the deferring transactions lose their whole work. A second attempt must first count the
-reasons for fallbacks, and keep one order per row.
+The cause was `stop_timer`. Its update also reads its row, so it was deferred too, and the next `start_timer` named its table and ended the deferral.
+With that mutation excluded by hand, 6,479 writes of the smaller run were deferred instead of 478, and it gave 3,499 writes a second instead of 2,453. But only 1.3 backends
+ran and 1.4 still waited for advisory locks, and the depot kept about 3,000 writes a second. The likely rest is `claim_job`, whose hot rows cannot be deferred. That was not confirmed.
+
+**Wrong guesses:** that fallbacks would be rare, and then that repetitions with `checks_targets` caused them, of which the function counts showed none. A second attempt should defer only the tables of
+contended keys, keep one order of locking per row, and first count which keys the backlogs have in common.
 
 ## What stands in the way
 
