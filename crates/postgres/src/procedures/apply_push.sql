@@ -435,8 +435,9 @@ BEGIN
         decided_count := index;
         EXIT WHEN is_alone;
         IF index = 1 AND write_count > 1 AND commits_alone[1] THEN
-            -- A deferred trigger that defers others would fire after the later writes.
-            EXIT WHEN session_settings IS NULL OR table_versions[3]::boolean;
+            -- A deferred trigger that defers others would fire after the later writes, and the reset would undo a choice of the commit's mode.
+            EXIT WHEN session_settings IS NULL OR table_versions[3]::boolean
+                OR current_setting('synchronous_commit') <> session_settings::json ->> 'synchronous_commit';
             unused := concat(muster.reset_session(session_settings), set_config('search_path', search_path, true), set_config('row_security', 'off', true));
             follows_solitary_write := true;
             has_claims := false;

@@ -13,14 +13,12 @@ BEGIN
     END IF;
 END $$;
 
--- Releases what an exclusive mutation can keep in its session. DISCARD ALL would also discard the
+-- Discards what an exclusive mutation can keep in its session, apart from locks. DISCARD ALL would also discard the
 -- node's prepared statements and all plans.
-CREATE OR REPLACE FUNCTION muster.release_session_state() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.discard_session_objects() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     statement_name text;
-    unused text;
 BEGIN
-    unused := pg_advisory_unlock_all();
     UNLISTEN *;
     DISCARD TEMP;
     DISCARD SEQUENCES;
@@ -29,8 +27,14 @@ BEGIN
     END LOOP;
 END $$;
 
--- Undoes whatever the application's code has done to the session. `settings` is a JSON object with those of the node, which
--- the setting muster.session_settings also gets.
+-- The same with the locks, for a session whose transaction has ended.
+CREATE OR REPLACE FUNCTION muster.release_session_state() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_unlock_all(), muster.discard_session_objects();
+END $$;
+
+-- Undoes what the application's code has done to the session. Its advisory locks stay, because they may protect uncommitted rows.
+-- `settings` is a JSON object with those of the node, which the setting muster.session_settings also gets.
 CREATE OR REPLACE FUNCTION muster.reset_session(settings text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     unused pg_catalog.text;
@@ -41,14 +45,14 @@ BEGIN
     SET search_path = pg_catalog, pg_temp;
     PERFORM set_config(key, value, false) FROM json_each_text(settings::json);
     EXECUTE 'CLOSE ALL';
-    unused := concat(set_config('muster.session_settings', settings, false), muster.release_session_state());
+    unused := concat(set_config('muster.session_settings', settings, false), muster.discard_session_objects());
 END $$;
 
 -- The node calls this after each push that can have run the application's code. A committed transaction that has run none since
 -- its own reset has set muster.is_reset.
 CREATE OR REPLACE FUNCTION muster.clean_session(settings text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-    unused pg_catalog.text;
+    unused pg_catalog.text := pg_catalog.pg_advisory_unlock_all();
 BEGIN
     IF pg_catalog.current_setting('muster.is_reset', true) OPERATOR(pg_catalog.=) 'on' THEN
         RESET muster.is_reset;

@@ -291,3 +291,12 @@ async fn no_write_follows_one_that_commits_alone_if_a_trigger_can_be_deferred() 
                FOR EACH ROW EXECUTE FUNCTION set_time()";
     push_until_divided(sql, &["edit", "add_stamp", "add_stamp"], &["0", "1"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_follows_one_that_has_chosen_the_mode_of_its_commit() {
+    let sql = "
+        CREATE FUNCTION wait_for_replay() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN SET LOCAL synchronous_commit = remote_apply; RETURN NULL; END';
+        CREATE TRIGGER wait_for_replay AFTER UPDATE ON cards FOR EACH ROW EXECUTE FUNCTION wait_for_replay()";
+    push_until_divided(sql, &["edit", "add_stamp", "add_stamp"], &["0", "1"]).await;
+}
