@@ -38,7 +38,7 @@ The profile is flat. No line of Muster's has more than 4%, and the next ones hav
 | The version of the code visits the application's functions by name, and not Muster's 313 | 41 to 74 us instead of 310 to 350, once or twice per transaction. These are from different runs |
 | The tables' versions are read once per transaction, and hot calls are assignments instead of `PERFORM` | Not timed alone |
 | The test that skips a second reset has its own function | It was planned twice per push, under two values of `search_path`, for 42 us. Not timed afterwards |
-| Sessions share states through `muster.mutation_states` | A new session's 12 states take 38 ms instead of 213. 22 ms of that is the hash of the catalogs, which grows with the schema |
+| Sessions share states through `muster.mutation_states` | A new session's 12 states take 38 ms instead of 213. 22 ms of that is the hash of the catalogs, which is read per mutation and grows with the schema. An independent test, by a model, measured 640 to 1,260 ms instead of 140 to 280 with 3,000 tables, so states are not shared once `pg_attribute` exceeds 2 MB. That size is interpolated |
 
 On one core, f96e94d4 took 1,217 us per write of S2. With these changes and the cheaper checks of versions of 227c1908 it took 756, and S1 took 360.
 

@@ -49,8 +49,9 @@ DECLARE
     -- The planner does not evaluate a call with a variable.
     mutations regclass := 'muster.mutations';
 BEGIN
-    -- An older snapshot does not show the DDL that has discarded the session's state.
-    IF current_setting('transaction_isolation') <> 'read committed' THEN
+    -- An older snapshot does not show the DDL that has discarded the session's state. Beyond about 10,000 columns, reading the
+    -- version takes longer than computing the state of a mutation without code.
+    IF current_setting('transaction_isolation') <> 'read committed' OR pg_relation_size('pg_catalog.pg_attribute') > 2 * 1024 * 1024 THEN
         RETURN muster.read_state(id);
     END IF;
     version := muster.read_schema_version();

@@ -46,3 +46,19 @@ async fn new_session_computes_states_only_after_a_change_of_the_schema() {
         fixture.run_sql(STORE_SQL);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn session_does_not_hash_the_catalogs_of_a_large_schema() {
+    let fixture = Fixture::start().await;
+    let sql = "
+        DO $$ BEGIN FOR number IN 1 .. 30 LOOP
+            EXECUTE format('CREATE TABLE wide_%s (%s)', number,
+                (SELECT string_agg(format('column_%s integer', index), ', ') FROM generate_series(1, 1000) AS index));
+        END LOOP; END $$;
+        BEGIN;
+        SET track_functions = 'all';
+        SELECT bool_or(muster.get_state(id) ? 'change') FROM muster.mutations;
+        SELECT coalesce(pg_stat_get_xact_function_calls('muster.read_schema_version'::regproc), 0);
+        COMMIT";
+    assert_eq!(fixture.run_sql(sql), "f\n0");
+}
