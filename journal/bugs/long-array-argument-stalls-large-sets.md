@@ -6,8 +6,11 @@ Found by an independent test, by a model. With two sets of 12,000 ids and an upd
 
 `Expr::CompareArray` searches the array for each row image. The router charges a test only by the row's size, and the tracker reports progress only between transactions.
 
-## State
+## Fix
 
-Open. Not attempted. The array needs an index that is built once per bound argument; a cache in the evaluator would thrash with many sets.
+An array of 32 or more elements builds a sorted index of its elements' hashes at its second search, and its clones share it. `= ANY`, `<> ALL`, `@>`, `<@` and `&&` use it, and a widening cast keeps it.
+A cache in the evaluator would thrash with many sets, so the index belongs to the value. It costs 8 bytes per element. `array_search.rs` compares it with the search of each element.
 
-Tests: `array_argument_and_bulk_update_exit_node.py`, which is expected to fail.
+An inequality, a nondeterministic collation, or an array that an expression computes for each row still takes linear time, and the tracker still reports progress only between transactions.
+
+Tests: `array_argument_and_bulk_update_exit_node.py`.

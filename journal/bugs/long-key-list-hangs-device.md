@@ -6,8 +6,8 @@ Found by an independent test, by a model. `mutate` does not return within 30 s, 
 
 The filter is tested on every row, and `Expr::CompareArray` searches the keys for each.
 
-## State
+## Fix
 
-Open. Not attempted. It shares its fix with [the node's stall](long-array-argument-stalls-large-sets.md).
+The filter still runs on every row, but uses [the array's index](long-array-argument-stalls-large-sets.md).
 
-Tests: `long_key_list_hangs_device.py`, which is expected to fail.
+Tests: `long_key_list_hangs_device.py`.

@@ -6,8 +6,9 @@ Found by an independent test, by a model. Of five devices of one user with 1,000
 
 `Hello` and the following `Subscribe` are charged separately. The retry time covers only the second, so each attempt's `Hello` spends what the device has waited for.
 
-## State
+## Fix
 
-Open. Not attempted. The retry time must cover the connection's earlier subscriptions too.
+Once `Hello` is admitted, the lists that it repeats and the connection's first 1,000 further subscriptions wait for the rate. The connection reads nothing else meanwhile.
+A retry time that covers the whole connection was not chosen: by calculation, the `Hello`s of two waiting devices can take each other's tokens for ever.
 
-Tests: `subscription_rate_limit_never_admits_device.py`, which is expected to fail.
+Tests: `subscription_rate_limit_never_admits_device.py`.

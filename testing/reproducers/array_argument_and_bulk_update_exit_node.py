@@ -1,11 +1,7 @@
 """OPS-3, P4, P5: one user's query and one bulk update neither stop other users' large sets nor end the node.
 
 A user has two large sets of `id = ANY (:ids)`, each with 12,000 ids. The office then updates that user's 250,000 assets in one
-statement. Another user's large set, of another table, must show the next change. It stays behind, and after 60 s the node exits.
-
-Cause: `Expr::CompareArray` (plan/src/evaluate/mod.rs) searches the array linearly for each row image, and `Collection::add_row`
-(sets/src/tracker/router.rs) weighs a test only by the row's size, and never limits a key with one set. `Driver::run_step`
-(server/src/sets/tracking.rs) reports progress only between transactions, so the watchdog takes the step for a hang.
+statement. Another user's large set, of another table, must show the next change.
 
 Control: the queries select the same rows by `id <= :last_id`.
 """
@@ -28,4 +24,4 @@ def check(cluster, has_trigger):
     return require_note_follows(cluster, other_device, "all_notes")
 
 
-run_reproducer(check, known_failure="another user")
+run_reproducer(check)

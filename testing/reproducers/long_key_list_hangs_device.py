@@ -1,11 +1,7 @@
 """WR1, P4, MU3: a write with a long list of keys, within the 1 MiB of arguments, does not hang its device.
 
 The user selects 40,000 of 60,000 assets and marks them as inspected, with the mutation of docs/mutations.md. The arguments
-have 230 kB. `mutate` does not return within 30 s, and the device meanwhile answers no request and updates no list.
-
-Cause: `Expr::CompareArray` (plan/src/evaluate/mod.rs) searches the array linearly, and the device tests the statement's
-filter on every row of the table that it has (`LoggedMutation::is_filter_match`, overlay/src/mutation.rs, and the scan of the large set)
-instead of looking up the keys. The cost is rows times keys, several times over.
+have 230 kB. `mutate` must return, and the write must settle.
 
 Control: the same 40,000 rows are named by a range of keys.
 """
@@ -45,4 +41,4 @@ def check(cluster, has_trigger):
     return f"mutate took {duration_s:.1f} s"
 
 
-run_reproducer(check, known_failure="answers no request")
+run_reproducer(check)

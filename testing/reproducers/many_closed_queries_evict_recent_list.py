@@ -3,10 +3,6 @@
 A user opens the list of next tickets, types 1,000 searches, and opens that list once more. The application then runs twice
 for a minute on another screen. Offline, the list that was used last must still have its rows. It takes about 140 s.
 
-Cause: `ConfirmedStore::expire_queries` (device/src/store/confirmed.rs) keeps only 1,000 closed queries, which docs/offline.md does
-not mention. It ranks those that one maintenance has found closed by `id`, the order of their creation, so it deletes
-an application's main lists first, however recently they were used.
-
 Control: the user types 900 searches.
 """
 
@@ -42,4 +38,4 @@ def check(cluster, has_trigger):
     require_promise(result["rows"] == expected_rows, f"the list that was used last, two minutes ago, is {result['status']} with {len(result['rows'])} of 5 rows")
 
 
-run_reproducer(check, known_failure="the list that was used last")
+run_reproducer(check)

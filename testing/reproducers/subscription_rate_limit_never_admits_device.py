@@ -3,12 +3,6 @@
 One user has five devices, each with 1,000 queries (the documented maximum) and one pending write, and they connect
 together. The burst of 4,000 subscriptions admits four. At 200 subscriptions per second, the fifth is due after 5 s.
 
-Cause: `DeviceMultiplexer::send_messages` (protocol/src/multiplexing/device.rs) puts 8 KiB of subscriptions in `Hello`
-and the rest in a `Subscribe`. `Connection::open` and `Connection::handle_message`
-(server/src/connections/connection.rs) charge the two separately, close the connection if the second fails, and refund
-nothing. The retry time of `SubjectRate::consume` covers only the second, so each attempt's `Hello` spends the tokens that
-the device has waited for. The device never gets a list, and never pushes its write.
-
 Control: the fifth device connects 6 s after the others.
 """
 
@@ -50,4 +44,4 @@ def check(cluster, has_trigger):
                         f"queries current and {status['pending_write_count']} pending writes: {status['last_error']}")
 
 
-run_reproducer(check, known_failure="queries current and")
+run_reproducer(check)

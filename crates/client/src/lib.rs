@@ -35,8 +35,8 @@ pub use muster_device::{
     check_attachment_size, delete_encrypted_store, delete_store,
 };
 pub use muster_plan::{
-    Catalog, TRANSACTION_NAME, TransactionCall, Value, create_raw_json, format_json, get_raw_json,
-    parse_json,
+    ArrayElements, Catalog, TRANSACTION_NAME, TransactionCall, Value, create_raw_json, format_json,
+    get_raw_json, parse_json,
 };
 pub use muster_protocol::{DeviceId, Position, StreamId};
 pub use muster_transport::ByteStream;

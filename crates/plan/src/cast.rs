@@ -23,11 +23,21 @@ pub fn can_cast(from: &Type, to: &Type) -> bool {
     }
 }
 
+/// Whether the cast gives each value of `from` back unchanged.
+fn keeps_values(from: &Type, to: &Type) -> bool {
+    use Type::*;
+    matches!((from, to), (Int2, Int4) | (Int2 | Int4, Int8) | (Text(_), Text(None)))
+}
+
 /// `CAST(value AS to)`: it rounds to a numeric's scale and truncates to a varchar's length. Besides
 /// the casts of [`can_cast`], it converts text to any type with [`Value::parse`].
 pub fn cast_value(value: Value, from: &Type, to: &Type) -> Result<Value, EvaluationError> {
     let converted = match (value, to) {
         (value @ (Value::Null | Value::Unknown), _) => return Ok(value),
+        // The array keeps its index.
+        (value @ Value::Array(_), Type::Array(to)) if keeps_values(from.get_scalar_type(), to) => {
+            return Ok(value);
+        }
         (Value::Array(elements), Type::Array(to)) => {
             let cast_element =
                 |element: &Value| cast_value(element.clone(), from.get_scalar_type(), to);

@@ -2,6 +2,7 @@
 
 mod argument_ranks;
 mod arguments;
+mod array;
 mod attachments;
 mod calendar;
 mod cast;
@@ -41,6 +42,7 @@ mod value;
 
 pub use argument_ranks::ArgumentRanks;
 pub use arguments::*;
+pub use array::ArrayElements;
 pub use attachments::*;
 pub use cast::*;
 pub use catalog::*;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Numeric;
 use crate::numeric::Repr;
+use crate::{ArrayElements, Numeric};
 
 /// One SQL value. `==` compares representations (`1.0` differs from `1.00`); SQL comparison
 /// belongs to the evaluator.
@@ -39,7 +39,7 @@ pub enum Value {
     },
     /// `json` or `jsonb`, as PostgreSQL prints it.
     Json(Arc<str>),
-    Array(Arc<[Value]>),
+    Array(ArrayElements),
 }
 
 impl PartialEq for Value {
@@ -58,7 +58,7 @@ impl PartialEq for Value {
             (Uuid(left), Uuid(right)) => left == right,
             (Date(left), Date(right)) => left == right,
             (Interval { .. }, Interval { .. }) => self.as_interval() == other.as_interval(),
-            (Array(left), Array(right)) => left == right,
+            (Array(left), Array(right)) => **left == **right,
             _ => false,
         }
     }

@@ -56,8 +56,8 @@ const FORMAT: Format = Format {
     ],
 };
 
-/// The most unsubscribed queries that stay in the file.
-const RETAINED_QUERY_COUNT_MAX: u64 = 1000;
+/// The most unsubscribed queries that stay in the file. A change of the open queries scans them.
+const RETAINED_QUERY_COUNT_MAX: u64 = 10_000;
 
 /// A row of the `queries` table.
 pub(crate) type RecordId = i64;
@@ -394,12 +394,13 @@ impl ConfirmedStore {
     ) -> Result<(), Error> {
         let transaction = self.connection.transaction()?;
         // Expiry precedes marking, so that no query is deleted by the call that first finds it unused.
+        // Of those that one call marks, the one with the oldest checkpoint was closed first.
         let expired_ids: Vec<RecordId> = transaction
             .prepare(
                 "WITH retained AS (
-                     SELECT id, unsubscribed_at_ms,
-                            row_number() OVER (ORDER BY unsubscribed_at_ms DESC, id DESC) AS rank
-                     FROM queries
+                     SELECT q.id, unsubscribed_at_ms,
+                            row_number() OVER (ORDER BY unsubscribed_at_ms DESC, ordinal DESC) AS rank
+                     FROM queries AS q LEFT JOIN checkpoints AS c ON c.id = checkpoint_id
                      WHERE unsubscribed_at_ms IS NOT NULL AND key NOT IN (SELECT value FROM json_each(?)))
                  SELECT id FROM retained WHERE unsubscribed_at_ms < ? OR rank > ?",
             )?
@@ -517,4 +518,29 @@ pub(super) fn delete_unused_checkpoints(transaction: &Connection) -> Result<(), 
     let sql = "DELETE FROM checkpoints WHERE id NOT IN (SELECT checkpoint_id FROM queries)";
     transaction.prepare_cached(sql)?.execute([])?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_created_query_outlasts_those_with_older_checkpoints() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("confirmed");
+        let (mut store, _) = ConfirmedStore::open(&path, DeviceId([1; 16]), 0).unwrap();
+        let count = RETAINED_QUERY_COUNT_MAX + 1;
+        let sql = format!(
+            "WITH RECURSIVE numbers (id) AS (VALUES (1) UNION SELECT id + 1 FROM numbers WHERE id < {count})
+             INSERT INTO checkpoints (id, ordinal, epoch, lsn, watermark, confirmed_at_ms)
+             SELECT id, iif(id = 1, {count} + 1, id), 1, 1, 0, 0 FROM numbers;
+             INSERT INTO queries (id, key, plan_id, parameters, digest, is_exhaustive, checkpoint_id)
+             SELECT id, id, x'', x'', x'', 1, id FROM checkpoints"
+        );
+        store.connection.execute_batch(&sql).unwrap();
+        (0..2).for_each(|_| store.expire_queries(&[], 1, 0).unwrap());
+        let sql = "SELECT count(*), min(id), sum(id = 2) FROM queries";
+        let actual = store.connection.query_row(sql, [], |row| row.try_into());
+        assert_eq!(actual, Ok((RETAINED_QUERY_COUNT_MAX, 1, 0)));
+    }
 }

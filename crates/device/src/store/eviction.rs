@@ -65,10 +65,10 @@ impl ConfirmedStore {
              WHERE is_open * (1 + is_shown) <= ?2 ORDER BY is_open, is_shown, page_id DESC",
         )?;
         let record_ids = list_ids(
-            "SELECT id FROM queries
+            "SELECT q.id FROM queries AS q LEFT JOIN checkpoints AS c ON c.id = checkpoint_id
              WHERE ?2 >= 2 + (unsubscribed_at_ms IS NULL) AND NOT is_set
                AND key NOT IN (SELECT value FROM json_each(?1))
-             ORDER BY unsubscribed_at_ms NULLS LAST",
+             ORDER BY unsubscribed_at_ms NULLS LAST, ordinal",
         )?;
         let pages = page_ids.chunks(EVICTED_PAGE_COUNT_MAX).map(|ids| Victim::Pages(ids.into()));
         let mut group_ids = self.list_parity_groups()?;

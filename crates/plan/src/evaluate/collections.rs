@@ -1,6 +1,7 @@
 //! Functions of arrays and jsonb.
 
 use super::ValueResult;
+use crate::ArrayElements;
 use crate::EvaluationError::{self, TypeMismatch};
 use crate::Function::{self, *};
 use crate::Value::{self, Array, Bool, Int, Null};
@@ -16,7 +17,9 @@ pub fn apply_array_function(function: Function, arguments: &[Value]) -> ValueRes
             Bool(!has_element_with_membership(subset, superset, false)?)
         }
         (Overlaps, [Array(left), Array(right)]) => {
-            Bool(has_element_with_membership(left, right, true)?)
+            let (shorter, longer) =
+                if left.len() <= right.len() { (left, right) } else { (right, left) };
+            Bool(has_element_with_membership(shorter, longer, true)?)
         }
         (ArrayLength, [Array(elements), Int(dimension)])
             if elements.is_empty() || *dimension != 1 =>
@@ -47,13 +50,13 @@ pub fn apply_array_function(function: Function, arguments: &[Value]) -> ValueRes
 /// Whether some element is (or, if `is_member` is false, is not) in `set`. NULL is in no set.
 fn has_element_with_membership(
     elements: &[Value],
-    set: &[Value],
+    set: &ArrayElements,
     is_member: bool,
 ) -> Result<bool, EvaluationError> {
     for element in elements {
         let is_found = !matches!(element, Null)
             && set
-                .iter()
+                .iter_candidates(element)
                 .map(|member| is_equal(element, member))
                 .find(|result| !matches!(result, Ok(false)))
                 .unwrap_or(Ok(false))?;

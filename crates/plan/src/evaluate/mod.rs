@@ -114,7 +114,16 @@ impl Expr {
                         .map(|right| comparison.evaluate_right(&left, right, scope));
                     return combine_booleans(!is_all, results);
                 }
+                let deciding_operator =
+                    if *is_all { CompareOperator::NotEqual } else { CompareOperator::Equal };
+                let is_search = comparison.operator == deciding_operator
+                    && comparison.collation.is_deterministic();
                 match array.evaluate(scope)? {
+                    Value::Array(elements) if is_search => combine_booleans(
+                        !is_all,
+                        (elements.iter_candidates(&left))
+                            .map(|right| comparison.evaluate(&left, right)),
+                    ),
                     Value::Array(elements) => combine_booleans(
                         !is_all,
                         elements.iter().map(|right| comparison.evaluate(&left, right)),

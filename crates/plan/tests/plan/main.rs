@@ -1,6 +1,7 @@
 //! Tests of values and the evaluator. `MUSTER_TEST_SEED` selects other random inputs.
 
 mod arguments;
+mod array_search;
 mod database;
 mod encoding;
 mod expressions;

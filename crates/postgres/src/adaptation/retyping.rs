@@ -216,7 +216,11 @@ impl Retyper<'_> {
 fn widen_reals(value: &mut Value) {
     match value {
         Value::Float(real) => *real = (*real as f32).to_string().parse().unwrap_or(*real),
-        Value::Array(elements) => Arc::make_mut(elements).iter_mut().for_each(widen_reals),
+        Value::Array(elements) => {
+            let mut widened = elements.to_vec();
+            widened.iter_mut().for_each(widen_reals);
+            *elements = widened.into();
+        }
         _ => {}
     }
 }

@@ -147,6 +147,13 @@ impl SubjectRate {
         Self { unit, per_s, limiter: DefaultKeyedRateLimiter::keyed(quota) }
     }
 
+    /// Like [`Self::consume`], but it waits until the bucket has `count`.
+    pub async fn wait_and_consume(&self, subject: &Arc<str>, count: usize) {
+        while let Err(error) = self.consume(subject, count) {
+            tokio::time::sleep(Duration::from_millis(error.retry_after_ms.into())).await;
+        }
+    }
+
     /// A `count` above the burst takes the whole burst, so that it succeeds after a pause.
     pub fn consume(&self, subject: &Arc<str>, count: usize) -> Result<(), WireError> {
         let count = count.min(self.per_s.saturating_mul(BURST_S).get() as usize);

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -99,6 +99,8 @@ struct Connection {
     node: Arc<Node>,
     session: Arc<Session>,
     hello_received_at: Instant,
+    /// Of all `Subscribe` messages so far.
+    subscription_count: AtomicUsize,
 }
 
 impl Drop for Connection {
@@ -181,7 +183,7 @@ impl Connection {
         } else {
             let repeated_count =
                 multiplexer.add_repeated_lists(hello.repeated_lists, &mut subscriptions);
-            node.admission.subscription_rate.consume(&token.subject, repeated_count)?;
+            node.admission.subscription_rate.wait_and_consume(&token.subject, repeated_count).await;
         }
         multiplexer.receive_hello(partial_transfers, &mut subscriptions);
         let (session, queues) = Session::new(
@@ -202,7 +204,12 @@ impl Connection {
         session.is_held.store(session.history.get_hold_time(node).is_some(), Ordering::Relaxed);
         node.sessions.insert(&session, node.config.limits.subject_connection_count_max)?;
         node.metrics.sessions.inc();
-        let connection = Self { node: node.clone(), session: session.clone(), hello_received_at };
+        let connection = Self {
+            node: node.clone(),
+            session: session.clone(),
+            hello_received_at,
+            subscription_count: AtomicUsize::new(0),
+        };
         // A revocation or a fence during the wait for the transfers has not found this session.
         node.check_connection_access(&session.token.load(), device_id)?;
         node.check_shard(&session.token.load(), session.shard_key.as_deref())?;
@@ -301,8 +308,7 @@ impl Connection {
                 return Ok(());
             }
             ClientMessage::Subscribe(subscriptions) => {
-                let subject = &session.token.load().subject;
-                node.admission.subscription_rate.consume(subject, subscriptions.len())?;
+                self.charge_subscriptions(subscriptions.len()).await?;
                 Command::Subscribe(session.id, self.bind_subscriptions(subscriptions)?)
             }
             ClientMessage::Unsubscribe(mut ids) => {
@@ -320,6 +326,18 @@ impl Connection {
             }
         };
         node.partitions[session.partition_index].send_command(command).await;
+        Ok(())
+    }
+
+    /// The subscriptions that a device can have at once wait for the rate. If they closed the
+    /// connection, the next `Hello` would spend the tokens that they lack, and so on for ever.
+    async fn charge_subscriptions(&self, count: usize) -> Result<(), WireError> {
+        let rate = &self.node.admission.subscription_rate;
+        let subject = self.session.token.load().subject.clone();
+        if self.subscription_count.fetch_add(count, Ordering::Relaxed) + count > QUERY_COUNT_MAX {
+            return rate.consume(&subject, count);
+        }
+        rate.wait_and_consume(&subject, count).await;
         Ok(())
     }
 
