@@ -162,6 +162,18 @@ impl<'t> Translator<'_, 't> {
         }
     }
 
+    /// For the `values` of a subquery with `conjuncts` that PostgreSQL computes before any join around it.
+    pub fn expose_subquery<'v>(
+        &mut self,
+        values: impl IntoIterator<Item = &'v Value>,
+        conjuncts: &[Expr],
+        scope: &Scope,
+    ) {
+        if !self.is_outermost(scope) && !self.has_claim(conjuncts) {
+            values.into_iter().for_each(|value| self.expose_value(value, scope));
+        }
+    }
+
     /// Whether one of `conjuncts`, or a subquery in it, reads a claim.
     pub fn has_claim(&self, conjuncts: &[Expr]) -> bool {
         conjuncts.iter().any(|conjunct| {

@@ -63,6 +63,12 @@ impl<'t> Translator<'_, 't> {
                 (None, _) => unreachable!("merge_column has added the relation"),
             }
         }
+        for (index, branch) in branches.iter().enumerate() {
+            // A recursive branch joins the rows of the anchor.
+            let anchor = (is_recursive && index >= anchor_count).then_some(&branches[0]);
+            let blocks = anchor.into_iter().chain([branch]).map(|item| Expr::Exists(item.block));
+            self.expose_subquery(&branch.columns, &Vec::from_iter(blocks), scope);
+        }
         let mut relations = BTreeMap::new();
         let indexes = 0..branches[0].columns.len();
         let columns = Vec::from_iter(

@@ -39,6 +39,9 @@ const LEFT_JOIN: &str = "1";
 const FULL_JOIN: &str = "2";
 const RIGHT_JOIN: &str = "3";
 const SELECT_COMMAND: &str = "1";
+/// The values of `ctematerialized`.
+const DEFAULT_MATERIALIZATION: &str = "0";
+const NO_MATERIALIZATION: &str = "2";
 
 pub(super) struct Translator<'a, 't> {
     pub schema: &'a Schema,
@@ -245,15 +248,17 @@ impl<'a, 't> Translator<'a, 't> {
 
         // These clauses, and those that another version of PostgreSQL adds, can have subqueries and calls.
         let known_fields = ["cteList", "rtable", "jointree", "targetList", "setOperations"];
+        let mut unselected_values = Vec::new();
         for (_, clause) in
             query.iter_fields().filter(|field| !known_fields.contains(&field.0.as_str()))
         {
-            self.translate_value(clause, scope, block)?;
+            unselected_values.push(self.translate_value(clause, scope, block)?);
         }
         let (mut columns, mut copies) = (Vec::new(), BTreeMap::new());
         for target in query.get_list("targetList") {
             let mut value = self.translate_value(target.get_field("expr"), scope, block)?;
             if target.is_true("resjunk") {
+                unselected_values.push(value);
                 continue;
             }
             let has_key = |clauses: &[Tree]| {
@@ -281,14 +286,13 @@ impl<'a, 't> Translator<'a, 't> {
             .any(|field| query.has_field(field));
         if has_total || has_limit || (mixes_rows && self.has_claim(&own_conjuncts)) {
             self.isolate_subquery(start, &own_conjuncts, &mut columns);
-        } else if mixes_rows && !self.is_outermost(scope) {
-            // PostgreSQL computes these columns before a join around the subquery.
-            columns.iter().for_each(|column| self.expose_value(column, scope));
+        } else if mixes_rows || query.has_field("sortClause") || query.is_true("hasTargetSRFs") {
+            self.expose_subquery(columns.iter().chain(&unselected_values), &own_conjuncts, scope);
         }
         Ok(columns)
     }
 
-    fn is_outermost(&self, scope: &Scope) -> bool {
+    pub fn is_outermost(&self, scope: &Scope) -> bool {
         self.statement.trees.iter().any(|tree| std::ptr::eq(tree, scope.query))
     }
 
@@ -425,7 +429,8 @@ impl<'a, 't> Translator<'a, 't> {
         let mut definitions = owner.query.get_list("cteList").iter();
         let definition = definitions
             .find(|definition| definition.get_text("ctename") == entry.get_text("ctename"));
-        let query = definition.ok_or_else(|| self.refuse_form())?.get_field("ctequery");
+        let definition = definition.ok_or_else(|| self.refuse_form())?;
+        let query = definition.get_field("ctequery");
         if entry.is_true("self_reference") {
             let recursion =
                 self.recursions.iter().rev().find(|recursion| std::ptr::eq(recursion.0, query));
@@ -433,7 +438,17 @@ impl<'a, 't> Translator<'a, 't> {
                 .map(|recursion| recursion.1.clone())
                 .ok_or_else(|| self.refuse_form());
         }
-        self.add_query(query, Some(&owner), &owner.context, block)
+        let conjunct_count = block.conjuncts.len();
+        let columns = self.add_query(query, Some(&owner), &owner.context, block)?;
+        let is_inlined = match definition.get_text("ctematerialized") {
+            DEFAULT_MATERIALIZATION => definition.get_text("cterefcount") == "1",
+            materialization => materialization == NO_MATERIALIZATION,
+        };
+        if !is_inlined {
+            let own_scope = Scope::new(query, None, owner.context.clone());
+            self.expose_subquery(&columns, &block.conjuncts[conjunct_count..], &own_scope);
+        }
+        Ok(columns)
     }
 
     /// Runs `translate` while the recursive WITH query `query` has `columns` in its earlier rows.
