@@ -1,6 +1,6 @@
 # An expression of a sorted, grouped or united view fails on another tenant's row
 
-Found by an independent test, by a model. A re-executed query that joins such a view was accepted, and another tenant's zero divisor or malformed text failed it, in eight of eight forms. 0.4.0 has it too.
+Found by an independent test, by a model. A re-executed query that joins such a view was accepted, and another tenant's zero divisor or malformed text failed it, in eight of eight forms. With an argument in such an expression, a device found another tenant's amount in ten subscriptions, by bisection on the overflow. 0.4.0 has it too.
 
 ## Cause
 
@@ -10,8 +10,8 @@ subqueries that PostgreSQL does not merge into their parent.
 ## Fix
 
 Every value of a subquery that groups, sorts, has a window, a set-returning function or a set operation, or is a materialized `WITH` query, counts as computed on all its rows, unless its own conditions have a claim.
-The check refuses it if it can fail, and the node handles an overflow as it does in a condition. It costs the refusal of such views if they call a function that the check does not know to be total.
+The check refuses it if it can fail, and the node handles an overflow as it does in a condition, unless that depends on an argument, which is refused too. It costs the refusal of such views if they call a function that the check does not know to be total.
 
 By reading, a view with `security_barrier`, and a column that accepts NULLs on the optional side of an outer join, are still computed early, and are not refused.
 
-Tests: `view_expression_fails_on_excluded_row.py`.
+Tests: `view_expression_fails_on_excluded_row.py` and `window_order_reveals_excluded_value.py`.

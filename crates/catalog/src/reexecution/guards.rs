@@ -156,7 +156,13 @@ impl<'t> Translator<'_, 't> {
         // PostgreSQL applies a table's policies before any function that can fail.
         let is_exposed = |failure: &&Failure| !self.exempt_relations.contains(&failure.relation);
         if !scope.context.is_in_policy {
-            self.guards.failures.extend(value.failures.iter().filter(is_exposed).cloned());
+            // An overflow that depends on an argument would reveal the row, and not every query has prefilters.
+            let has_argument = value.fallible_function.is_some();
+            let failures = value.failures.iter().filter(is_exposed).map(|failure| Failure {
+                is_overflow: failure.is_overflow && !has_argument,
+                ..failure.clone()
+            });
+            self.guards.failures.extend(failures);
             let overflows = value.failures.iter().filter(|failure| failure.is_overflow);
             self.guards.overflow_relations.extend(overflows.map(|failure| failure.relation));
         }
