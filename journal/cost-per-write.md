@@ -37,11 +37,11 @@ Whole storms with 3/8 of S1's devices and cores had no violation, but shared the
 of database CPU (p99 3.0, 5.4 and 11.9 s). Without `-- after restore:` it took 34, 40, 28 and 38 s (10.0, 7.7, 12.8 and 10.6 s). The second of those counted calls: no trace, and
 one `apply_push` more than its 867 pushes. One run of S1 on an idle machine, with others' changes, took 48 s and 1.11 s.
 
-## What the omitted checks cost
+## The omitted checks were removed
 
-They serve only later transactions. A backlog that ends early is rolled back and repeated with them, so its verdicts stay, and its first part runs twice. A write that
-the device makes *afterwards*, before it has seen that commit, finds the backlog's versions unchecked. It did so before whenever a trigger ran after the
-last unshown guard. The same holds after a push that the device has cut by its size, if its last write has such a guard. An application with a guard on a table that has a trigger omits nothing.
+They serve only later transactions, so a transaction with all pending guards left them out, and was repeated with them if it ended early. But a device can make a write *afterwards*, before it has seen that
+commit, and [that write was rejected](bugs/omitted-checks-reject-later-write.md). So the two rows above that have this change no longer apply, and the totals for Wicklow, here and below, are 8 to 9% too low.
+It is in commit 54269c59.
 
 ## What failed
 

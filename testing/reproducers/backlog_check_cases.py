@@ -1,4 +1,4 @@
-"""The checks and savepoints that a backlog's transaction omits change no verdict."""
+"""A backlog's early commits and shared savepoints change no verdict."""
 
 from access_support import wait_for_verdicts
 from harness import Cluster, Device, require_promise, run_cases

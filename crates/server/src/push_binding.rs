@@ -177,8 +177,6 @@ pub(crate) fn bind_push(
             || !node.shards.as_ref().is_some_and(|shards| shards.has_other_restore_after(time_us))
     });
     let is_backlog = session.is_backlog(push.stream_id, push.first_sequence);
-    let ends_backlog = mutations.len() == push.mutations.len()
-        && !push.dependencies.contains(&Dependency::CONTINUATION);
     let request = PushRequest {
         subject: token.subject.clone(),
         claims_json: format_database_claims(&node.config.auth, &token),
@@ -193,7 +191,6 @@ pub(crate) fn bind_push(
         bases: Dependency::iter_bases(&push.dependencies, push.epoch)
             .map(|(index, item)| (index as usize, item))
             .collect(),
-        ends_backlog,
         lost_after_us,
         is_isolated: lock(&session.blocked_write).is_some(),
         pending_since: is_backlog.then_some(session.opened_at),

@@ -11,8 +11,7 @@
 --   committed                  the next write, if there is one, only needs another transaction
 --   error                      the next write has failed, and must run alone for its error to count
 --   needs_serializable         the next write needs a trace (traces.sql), or follows one that has
---   needs_checks               the transaction must be rolled back, and repeated with `checks_targets` in its first checks. They also
---                              get the `failed_sequence` after `decided_sequence`, unless that is NULL
+--   needs_checks               the transaction must be rolled back, and repeated with `checks_targets` in its first checks
 --   behind, previous_behind    the push leaves a gap in this or the previous stream
 --   restore_not_declared       the push is a replay, and no restore is declared
 -- `commits_alone` has an element for each of `examined_ids`. If one of those is exclusive, `has_application_code` asks for a reset of the session.
@@ -94,9 +93,6 @@ DECLARE
     is_lost boolean;
     is_observed boolean;
     is_only_counted boolean;
-    -- A transaction that decides all pending guards checks such targets only in a repetition. A long one could end early, and need that.
-    may_omit_checks boolean := bases -> 0 ? 'has_all_guards' AND write_count <= 256 AND array_position(lock_keys, NULL) IS NULL;
-    has_omitted_checks boolean;
     -- The states of the applied writes that were not observed.
     unobserved_numbers integer[] := '{}';
     -- These are described in plain_writes.sql. The first has only the mutations without a guard.
@@ -105,8 +101,8 @@ DECLARE
     rowless_ids bigint[];
     plain_run record;
     -- The write that has failed in a shared savepoint, and the one that must run alone.
-    failed_index integer := (checks[1]::jsonb -> 'failed_sequence')::bigint - first_sequence + 1;
-    canceled_index integer := failed_index;
+    failed_index integer;
+    canceled_index integer;
     -- That of the write after the last decided one.
     plain_rejection jsonb;
     records_commit boolean := false;
@@ -274,20 +270,6 @@ BEGIN
                    AND (state ? 'has_code' OR state ? 'keyed_statements' OR mutation_id = 0)
                    -- Among rows that all devices share, further checks would find few seen versions, and hold those rows for longer.
                    AND (cardinality(unseen_xids) < 16 OR checks_targets));
-            IF is_observed AND may_omit_checks AND NOT checks_targets THEN
-                IF state ?| '{may_skip,inexact_scopes,has_conditional_version,undeclared_code,precedes_guards}' OR doubt -> 'is_possible' = 'true' THEN
-                    -- A skip counts only over a version that is known to be unseen.
-                    may_omit_checks := false;
-                    IF has_omitted_checks THEN
-                        status := 'needs_checks';
-                        decided_sequence := NULL;
-                        RETURN;
-                    END IF;
-                ELSIF doubt IS NULL AND NOT is_traced AND state ? 'has_unguarded_targets' THEN
-                    is_observed := false;
-                    has_omitted_checks := true;
-                END IF;
-            END IF;
             IF is_observed OR is_lost OR is_traced THEN
                 IF doubt IS NOT NULL THEN
                     write_checks := coalesce(write_checks, '{}') || jsonb_build_object('doubt', jsonb_strip_nulls(doubt));
@@ -360,7 +342,6 @@ BEGIN
                 EXIT;
             WHEN SQLSTATE 'MU106' THEN
                 status := 'needs_checks';
-                decided_sequence := NULL;
                 RETURN;
             WHEN OTHERS OR assert_failure OR query_canceled THEN
                 -- A handler may have caught the lock timeout, so the node repeats the write without it.
@@ -448,10 +429,6 @@ BEGIN
     END LOOP;
     IF decided_count = 0 THEN
         RETURN;
-    ELSIF has_omitted_checks AND decided_count < write_count THEN
-        decided_sequence := CASE WHEN status = 'error' THEN first_sequence + decided_count - 1 END;
-        status := 'needs_checks';
-        RETURN;
     END IF;
 
     IF has_short_lock_timeout THEN
@@ -522,7 +499,7 @@ BEGIN
         EXIT WHEN status <> 'needs_checks';
         ROLLBACK;
         PERFORM muster.release_session_state();
-        checks[1] := coalesce(checks[1], '{}')::jsonb || jsonb_strip_nulls(jsonb_build_object('checks_targets', true, 'failed_sequence', decided_sequence + 1));
+        checks[1] := coalesce(checks[1], '{}')::jsonb || '{"checks_targets": true}';
     END LOOP;
     -- The node starts another backlog while this one waits for the WAL and the standbys. The server sends INFO at once, whatever client_min_messages is.
     IF cardinality($10) > 1 THEN

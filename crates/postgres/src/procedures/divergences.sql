@@ -9,7 +9,6 @@
 --   epoch, lsn               the oldest position from which their arguments may come
 --   unshown_guard_indexes    those that call a function, or compare an argument with a value that the device did not show
 --   has_unshown_guard        from a node of 0.4.0, whether they all do
---   has_all_guards           present in the first, if the node knows of no such write after the call
 --   precedes_unshown_guard   each of them or a later pending write does
 --
 -- A scope is a JSON object. It is empty for undeclared code, which can write any row, and otherwise has:

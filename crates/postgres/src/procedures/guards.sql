@@ -245,24 +245,6 @@ BEGIN
               AND (contype = 'p' AND is_target AND statement ->> 'action' <> 'Insert' OR contype IN ('p', 'f') AND atttypid = 'uuid'::regtype)));
 END $$;
 
--- The tables in which a deployed statement may compare a version with an argument. It has 0 if the device may be unable to
--- show such a version: one of the tables has a trigger, or a statement is a call.
-CREATE OR REPLACE FUNCTION muster.list_guarded_tables(mutations regclass) RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $$
-DECLARE
-    outlines jsonb := muster.get_cached_outlines();
-BEGIN
-    RETURN CASE WHEN outlines @> '[{"action": "Call"}]' THEN '{0}' ELSE ARRAY(
-        SELECT CASE WHEN muster.has_triggers(table_id, muster.get_events('{"action": "Update"}') | muster.get_events('{"action": "Insert"}')) THEN 0 ELSE table_id END
-        FROM (SELECT DISTINCT table_id FROM jsonb_array_elements(outlines) AS outline, muster.list_guarded_columns(outline)
-              WHERE outline -> 'compared_columns' <> '[]') AS tables) END;
-END $$;
-
--- It is cached as muster.has_cached_hidden_guard is.
-CREATE OR REPLACE FUNCTION muster.get_cached_guarded_tables() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN muster.list_guarded_tables('muster.mutations');
-END $$;
-
 -- The guards of a mutation with the `undeclared_code` and the `scopes` of its state. `-- after restore: apply` declares that it has
 -- none, apart from the functions that it calls.
 CREATE OR REPLACE FUNCTION muster.list_guards(mutation_id bigint, undeclared_code jsonb, scopes jsonb) RETURNS SETOF jsonb

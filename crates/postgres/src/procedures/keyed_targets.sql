@@ -22,7 +22,7 @@ BEGIN
                    LATERAL (SELECT (SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = own.oid AND attname = key::name) OFFSET 0) AS c (column_type)));
 END $$;
 
--- The members `updated_ids`, `updating_count`, `keyed_statements`, `has_static_targets`, `has_unguarded_targets` and `rejects_without_changes` of a state.
+-- The members `updated_ids`, `updating_count`, `keyed_statements`, `has_static_targets` and `rejects_without_changes` of a state.
 CREATE OR REPLACE FUNCTION muster.describe_updates(statements jsonb, has_code boolean) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
@@ -34,9 +34,6 @@ BEGIN
                     AND statements @> jsonb_build_array(jsonb_build_object('action', 'Delete', 'table', own -> 'table'))) END::text,
             'updating_count', count(*) FILTER (WHERE is_updating),
             'keyed_statements', CASE WHEN bool_or(is_updating AND NOT has_unknown_targets) THEN jsonb_agg(part) END,
-            'has_unguarded_targets', CASE WHEN has_code THEN nullif(NOT muster.get_cached_guarded_tables() && ARRAY(
-                SELECT 0::oid UNION ALL
-                SELECT table_id FROM jsonb_array_elements(statements) AS own, muster.list_column_origins(to_regclass(own ->> 'table'), '*')), false) END,
             'rejects_without_changes', nullif(count(*) = 1 AND statements #> '{0,key_count}' = 'null', false),
             'has_static_targets', nullif(bool_and(muster.is_static_target(statement)) FILTER (WHERE is_updating AND NOT has_unknown_targets), false))
         FROM jsonb_array_elements(statements) AS statement, jsonb_to_record(statement) AS part (

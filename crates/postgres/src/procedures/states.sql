@@ -16,7 +16,6 @@
 --   updating_count        the number of its statements that can update or delete a row
 --   keyed_statements      if one of those has a key, what seen_versions.sql needs of all its statements
 --   has_static_targets    present if muster.lock_static_targets can lock the rows of those
---   has_unguarded_targets      present if it has code, and muster.list_guarded_tables has neither 0 nor a table of its statements
 --   rejects_without_changes    present if its function has changed nothing when it reports a missing row, unless it runs code
 --   precedes_guards       present if any deployed mutation can be in doubt without a condition or constraint that shows it
 --   may_skip, inexact_scopes, has_conditional_version    described in skipped_rows.sql

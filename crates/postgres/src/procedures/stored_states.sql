@@ -67,10 +67,8 @@ BEGIN
     IF current_setting('muster.stores_states', true) = 'on' AND NOT state ? 'change'
         AND pg_try_advisory_xact_lock('muster.mutation_states'::regclass::oid::integer, 0)
     THEN
-        -- This session may have outdated results of muster.has_cached_hidden_guard and muster.get_cached_guarded_tables.
-        IF state ? 'precedes_guards' = muster.has_hidden_guard(mutations) AND muster.get_cached_guarded_tables() = muster.list_guarded_tables(mutations)
-            AND version = muster.read_schema_version()
-        THEN
+        -- This session may have an outdated result of muster.has_cached_hidden_guard.
+        IF state ? 'precedes_guards' = muster.has_hidden_guard(mutations) AND version = muster.read_schema_version() THEN
             PERFORM muster.store_state(id, version, state);
         END IF;
     END IF;

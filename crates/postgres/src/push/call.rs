@@ -124,25 +124,16 @@ fn encode_bases(request: &PushRequest, range: &Range<usize>) -> Option<Json> {
             indexes.extend((start..end).map(get_index));
         }
     }
-    let has_all_guards = runs.last().is_some_and(|(_, basis, indexes)| {
-        let ends_with_guard = indexes.last() == Some(&range.len());
-        let ends_backlog = request.ends_backlog && range.end == request.mutations.len();
-        !basis.precedes_unshown_guard || ends_with_guard && ends_backlog
-    });
-    let mut bases =
-        Vec::from_iter(runs.into_iter().map(|(start, basis, unshown_guard_indexes)| {
-            json!({
-                "first_index": get_index(start),
-                "first_sequence": basis.first_undecided_sequence,
-                "epoch": basis.position.epoch.cast_signed(),
-                "lsn": basis.position.lsn,
-                "unshown_guard_indexes": unshown_guard_indexes,
-                "precedes_unshown_guard": basis.precedes_unshown_guard,
-            })
-        }));
-    if has_all_guards {
-        bases[0]["has_all_guards"] = true.into();
-    }
+    let bases = Vec::from_iter(runs.into_iter().map(|(start, basis, unshown_guard_indexes)| {
+        json!({
+            "first_index": get_index(start),
+            "first_sequence": basis.first_undecided_sequence,
+            "epoch": basis.position.epoch.cast_signed(),
+            "lsn": basis.position.lsn,
+            "unshown_guard_indexes": unshown_guard_indexes,
+            "precedes_unshown_guard": basis.precedes_unshown_guard,
+        })
+    }));
     (!bases.is_empty()).then(|| bases.into())
 }
 

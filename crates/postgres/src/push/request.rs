@@ -31,8 +31,6 @@ pub struct PushRequest {
     pub conditions: BTreeMap<usize, Conditions>,
     /// Each applies from its index into `mutations` to the next.
     pub bases: BTreeMap<usize, Basis>,
-    /// The node knows of no later pending mutation.
-    pub ends_backlog: bool,
     /// The push is a replay, which waits for a restore that is declared after this time.
     pub lost_after_us: Option<i64>,
     /// The device's last push had to wait, so the first write runs alone.

@@ -178,7 +178,6 @@ async fn check_write(
 }
 
 fn truncate_request(request: &mut PushRequest, count: usize) {
-    request.ends_backlog &= count >= request.mutations.len();
     request.mutations.truncate(count);
     request.conditions.retain(|&index, _| index < count);
     request.bases.retain(|&index, _| index < count);
