@@ -12,6 +12,9 @@ subqueries that PostgreSQL does not merge into their parent.
 Every value of a subquery that groups, sorts, has a window, a set-returning function or a set operation, or is a materialized `WITH` query, counts as computed on all its rows, unless its own conditions have a claim.
 The check refuses it if it can fail, and the node handles an overflow as it does in a condition, unless that depends on an argument, which is refused too. It costs the refusal of such views if they call a function that the check does not know to be total.
 
-By reading, a view with `security_barrier`, and a column that accepts NULLs on the optional side of an outer join, are still computed early, and are not refused.
+A second test found three more forms. A claim counts only if its condition reads a row of the subquery, and a column with an argument on the optional side of an outer join counts as computed early.
 
-Tests: `view_expression_fails_on_excluded_row.py` and `window_order_reveals_excluded_value.py`.
+**Open.** A column without an argument can still fail there, and in a view with `security_barrier`. The error shows only that some row has such a value. Refusing every division on an optional side
+would refuse many safe queries, because PostgreSQL computes one early only if it accepts NULLs, and the check does not know that of an expression yet.
+
+Tests: `view_expression_fails_on_excluded_row.py`, `window_order_reveals_excluded_value.py`, `early_column_reveals_excluded_value.py`, and `early_column_fails_on_excluded_row.py`, which is expected to fail.

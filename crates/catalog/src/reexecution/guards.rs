@@ -175,9 +175,34 @@ impl<'t> Translator<'_, 't> {
         conjuncts: &[Expr],
         scope: &Scope,
     ) {
-        if !self.is_outermost(scope) && !self.has_claim(conjuncts) {
+        if !self.is_outermost(scope) && !self.has_claim_on_rows(conjuncts) {
             values.into_iter().for_each(|value| self.expose_value(value, scope));
         }
+    }
+
+    /// Like [`Self::has_claim`], without a test of a role and a subquery that has one result for all rows.
+    pub fn has_claim_on_rows(&self, conjuncts: &[Expr]) -> bool {
+        conjuncts.iter().any(|conjunct| {
+            if let Expr::Not(operand) = conjunct
+                && let Expr::Exists(block) = **operand
+            {
+                return self.has_claim_on_rows(&self.blocks[block].conjuncts);
+            }
+            self.has_claim(std::slice::from_ref(conjunct)) && self.has_outer_column(conjunct, &[])
+        })
+    }
+
+    /// Whether `expr` reads a relation that neither `inner_relations` nor one of its subqueries has.
+    fn has_outer_column(&self, expr: &Expr, inner_relations: &[usize]) -> bool {
+        expr.contains(|expr| match *expr {
+            Expr::Column(column) => !inner_relations.contains(&column.source),
+            Expr::Exists(block) => {
+                let Block { relations, conjuncts } = &self.blocks[block];
+                let relations = [inner_relations, relations].concat();
+                conjuncts.iter().any(|conjunct| self.has_outer_column(conjunct, &relations))
+            }
+            _ => false,
+        })
     }
 
     /// Whether one of `conjuncts`, or a subquery in it, reads a claim.

@@ -66,8 +66,9 @@ impl<'t> Translator<'_, 't> {
         for (index, branch) in branches.iter().enumerate() {
             // A recursive branch joins the rows of the anchor.
             let anchor = (is_recursive && index >= anchor_count).then_some(&branches[0]);
-            let blocks = anchor.into_iter().chain([branch]).map(|item| Expr::Exists(item.block));
-            self.expose_subquery(&branch.columns, &Vec::from_iter(blocks), scope);
+            let blocks = anchor.into_iter().chain([branch]).map(|item| &self.blocks[item.block]);
+            let conjuncts = Vec::from_iter(blocks.flat_map(|block| block.conjuncts.clone()));
+            self.expose_subquery(&branch.columns, &conjuncts, scope);
         }
         let mut relations = BTreeMap::new();
         let indexes = 0..branches[0].columns.len();

@@ -284,7 +284,7 @@ impl<'a, 't> Translator<'a, 't> {
         let mixes_rows = ["groupClause", "distinctClause", "windowClause"]
             .iter()
             .any(|field| query.has_field(field));
-        if has_total || has_limit || (mixes_rows && self.has_claim(&own_conjuncts)) {
+        if has_total || has_limit || (mixes_rows && self.has_claim_on_rows(&own_conjuncts)) {
             self.isolate_subquery(start, &own_conjuncts, &mut columns);
         } else if mixes_rows || query.has_field("sortClause") || query.is_true("hasTargetSRFs") {
             self.expose_subquery(columns.iter().chain(&unselected_values), &own_conjuncts, scope);
@@ -351,6 +351,14 @@ impl<'a, 't> Translator<'a, 't> {
             .into_iter()
             .zip(&mut sides)
             .try_for_each(|(item, side)| self.add_from_item(item, scope, side))?;
+        // PostgreSQL can compute the columns of an optional side before the join.
+        if sides.iter().any(|side| !self.has_claim_on_rows(&side.conjuncts)) {
+            let entries = scope.entries.borrow();
+            let optional = entries.iter().filter(|(index, _)| !earlier_indexes.contains(index));
+            (optional.flat_map(|(_, entry)| &entry.columns))
+                .filter(|column| column.fallible_function.is_some())
+                .for_each(|column| self.expose_value(column, scope));
+        }
         let condition = item.get_field("quals");
         match sides.as_mut_slice() {
             [] if item.get_kind() == "FROMEXPR" && self.is_outermost(scope) => {
