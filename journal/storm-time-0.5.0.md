@@ -15,7 +15,7 @@ One 32-core machine holds a tenth of the fleet, and its standby answers in micro
 
 The machines are AMD EPYC guests with PostgreSQL 18.6, huge pages on the databases, and the `release` profile. Primaries and device hosts have 8 cores, standbys 4, and nodes
 4, of which the node gets 3 (8 in T14). Their network is a user-space tunnel with 1,500-byte packets and a round trip of 2 ms, and their speed differs by up to a factor of two. Clocks were
-kept within a millisecond. Each case is one run with `seed=1`. `testing/sample_machine.py` ran on every machine, and `perf` at 99 Hz on primaries and nodes from 20 to 40 s.
+kept within a millisecond. Each column is one run, with `seed=1` unless it says otherwise. The builds after f96e94d4 are incremental ones. `testing/sample_machine.py` ran on every machine, and `perf` at 99 Hz on primaries and nodes from 20 to 40 s.
 
 **The limit** of a device is two round trips of 80 ms, its measured bytes at 2 Mbit/s without summaries, 0.118 ms for each write, and 5 ms for the commit and the standby. Nothing overlaps in it, and nothing queues.
 The 0.118 ms are **the bare statements**: Wicklow's `mutations.sql` in a PL/pgSQL loop, without Muster, savepoints or a standby, on one of T1's primaries and its seed. They were 5,000 backlogs of 60 writes from
@@ -56,7 +56,7 @@ Shares of the cores up to the 90%. Sending is the tunnel's process; a program's 
 | Devices | What they have in common | Mean time; limit |
 |---|---|---|
 | 103 | 200 writes or more, 442 on average. A write adds 0.87 ms, because its upload and download (0.30) and its execution (0.57) follow each other | 802; 453 ms |
-| 51 | They downloaded 181 kB in place of 15, nine in ten after summaries. 46 are in two runs of neighbouring devices on one shard, so probably of two depots. These are the 46 longest times | 1,323; 922 ms |
+| 51 | They downloaded 181 kB in place of 15, nine in ten after summaries. 46 are in two runs of neighbouring devices on one shard, so probably of two depots. They are the longest times | 1,323; 922 ms |
 | 14 | Summaries alone | 747; 351 ms |
 | 34 | The first two seconds on two shards (22), and two seconds on a third (10) | 779; 266 ms |
 
@@ -87,9 +87,92 @@ The relay's machine lost a quarter of its time, so at 52 s that node sent 3,200 
 
 ## T5 and T4 before the work on speed
 
-The same commit. Nothing crashed, hung or answered wrongly in Muster.
+The same commit. Nothing crashed or hung in Muster.
 
 | Case | Result | Where the time went |
 |---|---|---|
 | T5, with five device hosts. **Not checked** | The last device after 198 s; 12,700 writes/s. The bare statements need 37 s of 8 cores, so the limit is the 60 s of arrivals | The primary was 90% busy, at 0.52 ms per write. The device hosts were 77% busy, and a waiting device downloaded 650 kB of others' changes |
 | T4; 0 violations | Lists 0.42 s typically, and 8.5 s at p99. The limit is the 5 s without a primary plus T1's | The slowest 1% arrived from 29 to 32 s. Those from 42 to 48 s still took 1.6 s, and the queue was gone by 48 s. The new primary's buffers were cold: its sessions waited for reads ten times as much as T1's |
+
+## T1 after the work on speed
+
+Commit 479790f9, on other machines. **All runs of this commit predate the removal of its omitted target checks,** which saved 8 to 9% of a write's CPU on one machine and rejected a valid write. They were not repeated.
+After the first run, the two nodes' machines that had lost most time were exchanged. Another then lost as much.
+
+| | f96e94d4 | 479790f9 | 479790f9, `seed=2` | Limit |
+|---|---|---|---|---|
+| Violations | 0 | 0 | The check had not ended | |
+| The whole storm | 61.2 s | 61.1 s | 60.9 s | 60.4 s |
+| A device's lists: typical; p90; p99; last | 350; 552; **714**; 1,497 ms | 357; 828; **1,893**; 4,063 ms | 340; 839; **2,220**; 3,698 ms | 245; 299; **435**; about 1,000 ms |
+| The p99 of each shard | 650, 676, 695, 905 ms | 521, 728, 1,180, 2,858 ms | 528, 578, 676, 3,036 ms | |
+| The most that a node or primary of that shard lost to its host | 0, 12, 1, 11% | 3, 5, 15, 58% | 4, 2, 8, 52% | |
+| All queries: typical; p99 | 783; 1,406 ms | 833; 2,909 ms | 800; 3,609 ms | 550; 1,000 ms |
+| Devices that sent summaries | 14% | 0.05% | 0.1% | |
+| The primaries' CPU per write | 0.61 ms | 0.47 ms | 0.46 ms | 0.118 ms |
+| Devices finished: 50%; 90%; the last | 30.4; 54.5; 61.2 s | 30.5; 54.4; 61.1 s | 30.5; 54.5; 60.9 s | |
+| Device hosts finished | 60.5; 60.6; 61.2 s | 60.4; 61.0; 61.1 s | 60.3; 60.8; 60.9 s | |
+| First sync, by device host | 158; 188; 208 s | 193; 223; 273 s | 188; 283; 373 s | |
+
+| Machines, with `seed=1` | Computing | Sending | Waiting for the disk | Stolen | Idle | They waited for |
+|---|---|---|---|---|---|---|
+| 4 primaries | 33% | 4% | 2% | 5% | 56% | Arrivals. 1.7 sessions ran, 1.5 waited for the standby, 0.4 for the WAL and 0.2 for reads |
+| 4 standbys | 12% | 4% | 1% | 0% | 82% | The primary's WAL |
+| 8 nodes | 35% | 10% | 0% | 11%; **58% on one** | 44% | Arrivals and pushes |
+| 20 device hosts | 18% | 2% | 0% | 3% | 77% | Their links |
+
+**The last were last because of a slower machine.** In both runs, all 202 of the slowest 1% were on the one shard where a node lost over half of its time. Their backlogs were ordinary (72 and 88 writes), and even their TLS handshakes took
+260 to 280 ms in place of 90. The three shards that lost at most 4% had 521, 528 and 578 ms, which is 1.2 to 1.3 times the limit; such shards had 650 and 695 ms before.
+
+**What stands in the way: a node that is slow, but follows the stream, keeps its devices.** Its peer was 37 and 48% idle meanwhile. Moving devices by the time that a node takes for them was not tried.
+
+## T14 after the work on speed
+
+All columns have the same primary, standby and nodes. The limit is 0.42 s at p99, and 0.118 ms per write.
+
+| | 0.4.0 | f96e94d4 | eca782a8 | c0d76979 | 479790f9 | 479790f9, `seed=2` |
+|---|---|---|---|---|---|---|
+| Violations | 0 | 0 | 0 | 0 | 0 | The check had not ended |
+| Lists: typical; p99 | 9.9; 17.9 s | 22.5; 51.4 s | 13.2; 23.6 s | 7.9; 21.5 s | 14.6; **30.0 s** | 6.6; **17.7 s** |
+| Devices finished: 50%; 90%; the last | 40; 67; 73 s | 51; 98; 110 s | The last: 76 s | 38; 71; 80 s | 43; 79; 88 s | 36; 66; 73 s |
+| Writes per second | 16,000 | 10,600 | 15,300 | 14,600 | 13,300 | 16,000 |
+| The primary's CPU per write | 0.39 ms | 0.62 ms | 0.41 ms | 0.41 ms | 0.45 ms | 0.39 ms |
+| The primary: computing; sending; stolen; idle | 85; 6; 1; 8% | 87; 5; 1; 7% | 84; 6; 1; 9% | 79; 5; 2; 14% | 81; 6; 3; 9% | 85; 7; 1; 8% |
+| Its sessions: running; waiting for the standby; for the WAL | 11; 7; 8 | 14; 4; 5 | 12; 8; 8 | 11; 8; 7 | 10; 12; 9 | 11; 10; 10 |
+| Running pushes; running fetches | | | | 10.3; 0.3 | 7.6; 1.6 | 8.0; 1.7 |
+| Devices that sent summaries | 37% | 8% | 35% | 0% | 44% | 14% |
+
+On c0d76979 two device hosts lost a third to a half of their time, and were then replaced. In the last two runs the standby was 83% idle, the nodes 47 to 50% and the device hosts 44%. The last devices waited for the others, as before.
+
+**What stands in the way is the primary's CPU.** The regression since 0.4.0 is gone, and no more. No queue forms at about 0.31 ms per write. Two runs of one build differ by more than the last four builds do.
+Pushes take three quarters of the running sessions, and fetches a sixth. The share of summaries is constant within a run and goes by depot, so the outage probably begins while the first sync's devices are still being moved between the nodes. That was not tested.
+
+## T5 and T4 after the work on speed
+
+| Case | f96e94d4 | c0d76979 | 479790f9 | Limit |
+|---|---|---|---|---|
+| T5: devices finished, 50%; 90%; the last | 106; 179; 198 s | 100; 153; 169 s | 67; 118; **173 s**, and 99% after 131 s | About 30; 54; 61 s |
+| T5: writes per second until the 90% | 12,700 | 14,800 | 19,100 | 41,900 arrive |
+| T5: the primary's CPU per write | 0.52 ms | 0.38 ms | 0.31 ms | 0.118 ms |
+| T5: violations | Not checked | **7** | The check had not ended | |
+| T4: lists, typical; p90; p99 | 0.42; 6.2; 8.5 s | | 0.38; 4.6; **7.8 s** | 0.25 s at the median, and about 5.4 s at p99 |
+| T4: violations | 0 | | 0 | |
+
+The machines differ between the columns. **No time of T5 is valid,** because the hosts of the reconnecting devices were over 90% busy for much of it. The report judges the mean of all hosts, and so did not warn of that in the last run.
+There the primary computed for 78% of its cores and sent for 6%, and the nodes for 57 and 16%. From 80 to 90 s the throughput fell to 8,750 from 29,000, when a node left the relay and closed a database connection as silent. So T5's 85% of the peak is missed too.
+[The last device](bugs/untraced-failures.md) was last for another reason than the queue. The seven violations are probably [the checker's](bugs/checker-reports-kept-row-with-confirmed-copy.md) and
+[the simulator's](bugs/light-device-stays-current-on-a-saturated-host.md).
+
+In T4 the slowest devices still arrive as the primary dies. They wait 5 s for the promotion, and then for the stream and the backlogs that have queued. The queue was gone by 42 s instead of 48. Before the fault, that shard's p99 was 450 to 490 ms.
+
+## The model
+
+With only its cost per write changed from 0.40 to the measured 0.62 ms, and equal primaries, `testing/capacity_model.py` gives 0.73 s for T1 and 50.4 s for T14 on f96e94d4, against 0.71 and 51.4 s. Its constants are still those of 0.4.0.
+It knows neither stolen time nor hydrations during the storm, nor that a backlog's upload and execution overlap.
+
+## Mistakes
+
+- A full disk ended three runs. Of these machines' 24 GB, the seed and its archive take 19. In the first T4 the second standby's disk filled, so the new primary could not commit, and the check rightly failed with unfinished writes (P1, P4) and no wrong result.
+  In the first T5 the primary's did, and in the second a checker's.
+- I took T14's 3,000 fetches a second for a large cost, then measured them at 2% and dismissed them. In the two later runs they were 16%.
+- I doubled T5's device hosts, but kept 1,000 devices per process, so the first five hosts still got every device that reconnects.
+- The sampler counts a reaped child under its parent's name, so a program's CPU jumps when a child exits. The tables take the programs' CPU only for PostgreSQL and the tunnel.

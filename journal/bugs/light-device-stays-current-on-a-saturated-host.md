@@ -9,6 +9,6 @@ The log has no event of the SDK from 55.05 to 60.39 s, but four probes of the ap
 that 1,000 devices share. So a driver expires nothing during its own step, or while it waits for a worker that runs another device's, and the probe's task can run on a third. An application that blocks the runtime of a full
 device could see the same; that was not tried.
 
-**Fix.** None in the code. `plans/shard_overload.toml` has twice the device hosts.
+**Fix.** None in the code. `plans/shard_overload.toml` spreads the reconnecting devices over twice the hosts, and has not been run in that form.
 
 **Test.** None.

@@ -13,6 +13,7 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | 37 quick promise checks shortly after 55ffd128, with other seeds and a workload that preferred pending rows | In one, a count had one job more than its list, which is a [limit of an offline result](../../docs/display-rules.md#limits-of-an-offline-result). In another, a claim of a closed job rightly took it out of the closed jobs, which the checker does not expect. |
 | `node_partition_long.toml` and `relay_node_partition_long.toml` on ea1082bc | Both passed, with a freshness maximum of 16.9 s, where the first's p99 was 5.1 s. A further run, with logs, had 5.9 s. The metric charges a change that no list has shown to the row's next change, and both runs have one seed, so that is the likely cause. |
 | `partition_hang.toml` and `partition_overflow.toml` on ea1082bc | Both passed, and the node detected the fault, but no device was delayed. A fault chooses its node by open files, and always hits the first partition, which probably had no device. These runs say nothing about devices, and nor did one of each on the node with the most open files. With two nodes of one partition each, the hang passed and delayed lists by 10.6 s. The overflow then ended with an error because the node did not report it, probably since one partition's queue is four times as large. |
+| One shard of T5 on 479790f9, on separate machines | 99% of the devices had their lists after 131 s, and the last after 173 s, although all machines were idle from 145 s. It kept one connection, and got 448 kB in 128 s, with checkpoints up to a minute old. The nodes' tunnels had dropped 4 to 5% of their packets since their start, so TCP's backoff is the suspect. No socket was inspected. |
 
 ## Seen by the independent tests of 0.4.0
 
