@@ -102,9 +102,9 @@ pub(crate) struct Display {
     window: Option<Window>,
     /// The keys of the entries with `lacks_sort_value`, if there is a `window`.
     unranked_roots: BTreeSet<Key>,
-    /// The shown roots that other memberships can put beyond the LIMIT: those of `unranked_roots`, and the
-    /// spare rows that a pending row can precede. A reopened query may have other such memberships, and
-    /// cannot derive that these rows were shown.
+    /// The shown roots that other memberships can put beyond the LIMIT: those of `unranked_roots`, those
+    /// whose sort values may be outdated, and the spare rows that a pending row can precede. A reopened query
+    /// may have other such memberships, and cannot derive that these rows were shown.
     moved_up_keys: Vec<Key>,
     root_revisions: Revisions<RootState>,
     overflow_revisions: Revisions<bool>,
@@ -450,7 +450,9 @@ impl Display {
             let row = self.entries[*key].row.as_ref();
             row.is_some_and(|row| shown.find_row(row.get_sort_key()).is_some())
         };
-        let mut keys = Vec::from_iter(self.unranked_roots.iter().filter(has_shown_row).cloned());
+        let unproven_roots = self.window.iter().flat_map(Window::iter_unproven_roots);
+        let roots = self.unranked_roots.iter().chain(unproven_roots).filter(has_shown_row);
+        let mut keys = Vec::from_iter(BTreeSet::from_iter(roots).into_iter().cloned());
         let Some(limit) = self.query.plan.limit.filter(|_| {
             self.window.is_some() && (self.undecided_count > 0 || !self.evidence_roots.is_empty())
         }) else {

@@ -113,6 +113,11 @@ impl Window {
         self.shown_roots.keys()
     }
 
+    /// The roots whose sort values may be outdated.
+    pub fn iter_unproven_roots(&self) -> impl Iterator<Item = &Key> {
+        self.unproven_roots.iter()
+    }
+
     /// The roots that are shown beyond the limit.
     pub fn iter_overflow(&self) -> impl Iterator<Item = &Key> {
         self.shown_roots.iter().filter(|(_, root)| root.is_beyond_limit).map(|(key, _)| key)

@@ -17,5 +17,6 @@ mod retention;
 mod scenarios;
 mod scripts;
 mod statement_forms;
+mod trailing_copies;
 mod wicklow;
 mod write_forms;
