@@ -153,13 +153,13 @@ Pushes take three quarters of the running sessions, and fetches a sixth. The sha
 | T5: devices finished, 50%; 90%; the last | 106; 179; 198 s | 100; 153; 169 s | 67; 118; **173 s**, and 99% after 131 s | About 30; 54; 61 s |
 | T5: writes per second until the 90% | 12,700 | 14,800 | 19,100 | 41,900 arrive |
 | T5: the primary's CPU per write | 0.52 ms | 0.38 ms | 0.31 ms | 0.118 ms |
-| T5: violations | Not checked | **7** | The check had not ended | |
+| T5: violations | Not checked | **7** (P2, P5) | **9** (P5) | |
 | T4: lists, typical; p90; p99 | 0.42; 6.2; 8.5 s | | 0.38; 4.6; **7.8 s** | 0.25 s at the median, and about 5.4 s at p99 |
 | T4: violations | 0 | | 0 | |
 
-The machines differ between the columns. **No time of T5 is valid,** because the hosts of the reconnecting devices were over 90% busy for much of it. The report judges the mean of all hosts, and so did not warn of that in the last run.
+The machines differ between the columns. **No time of T5 counts,** because of the violations, and because the hosts of the reconnecting devices were over 90% busy for much of it. The report judges the mean of all hosts, and so did not warn of that in the last run.
 There the primary computed for 78% of its cores and sent for 6%, and the nodes for 57 and 16%. From 80 to 90 s the throughput fell to 8,750 from 29,000, when a node left the relay and closed a database connection as silent. So T5's 85% of the peak is missed too.
-[The last device](bugs/untraced-failures.md) was last for another reason than the queue. The seven violations are probably [the checker's](bugs/checker-reports-kept-row-with-confirmed-copy.md) and
+[The last device](bugs/untraced-failures.md) was last for another reason than the queue. The violations are probably [the checker's](bugs/checker-reports-kept-row-with-confirmed-copy.md) and
 [the simulator's](bugs/light-device-stays-current-on-a-saturated-host.md).
 
 In T4 the slowest devices still arrive as the primary dies. They wait 5 s for the promotion, and then for the stream and the backlogs that have queued. The queue was gone by 42 s instead of 48. Before the fault, that shard's p99 was 450 to 490 ms.
