@@ -101,7 +101,7 @@ After the first run, the two nodes' machines that had lost most time were exchan
 
 | | f96e94d4 | 479790f9 | 479790f9, `seed=2` | Limit |
 |---|---|---|---|---|
-| Violations | 0 | 0 | The check had not ended | |
+| Violations | 0 | 0 | 0 | |
 | The whole storm | 61.2 s | 61.1 s | 60.9 s | 60.4 s |
 | A device's lists: typical; p90; p99; last | 350; 552; **714**; 1,497 ms | 357; 828; **1,893**; 4,063 ms | 340; 839; **2,220**; 3,698 ms | 245; 299; **435**; about 1,000 ms |
 | The p99 of each shard | 650, 676, 695, 905 ms | 521, 728, 1,180, 2,858 ms | 528, 578, 676, 3,036 ms | |
@@ -131,7 +131,7 @@ All columns have the same primary, standby and nodes. The limit is 0.42 s at p99
 
 | | 0.4.0 | f96e94d4 | eca782a8 | c0d76979 | 479790f9 | 479790f9, `seed=2` |
 |---|---|---|---|---|---|---|
-| Violations | 0 | 0 | 0 | 0 | 0 | The check had not ended |
+| Violations | 0 | 0 | 0 | 0 | 0 | 0 |
 | Lists: typical; p99 | 9.9; 17.9 s | 22.5; 51.4 s | 13.2; 23.6 s | 7.9; 21.5 s | 14.6; **30.0 s** | 6.6; **17.7 s** |
 | Devices finished: 50%; 90%; the last | 40; 67; 73 s | 51; 98; 110 s | The last: 76 s | 38; 71; 80 s | 43; 79; 88 s | 36; 66; 73 s |
 | Writes per second | 16,000 | 10,600 | 15,300 | 14,600 | 13,300 | 16,000 |
