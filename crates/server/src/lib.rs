@@ -40,6 +40,7 @@ pub use development::*;
 pub use error::ServerError;
 pub use operations::requests::{SessionReport, SubscriptionReport};
 pub use operations::*;
+pub use process::dedicated_runtime::shut_down_runtime;
 pub use process::huge_pages::allow_huge_pages;
 pub use process::lifecycle::run;
 pub use process::watchdog::{NodeThread, StepHook};

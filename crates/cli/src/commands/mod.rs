@@ -79,6 +79,6 @@ impl Command {
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_background();
+    muster_server::shut_down_runtime(runtime);
     result
 }

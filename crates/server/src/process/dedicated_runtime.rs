@@ -28,6 +28,12 @@ impl DedicatedRuntime {
 impl Drop for DedicatedRuntime {
     /// A runtime's own drop blocks, which panics in an asynchronous function.
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        self.0.take().into_iter().for_each(shut_down_runtime);
     }
+}
+
+/// Shuts `runtime` down without waiting for it. `Runtime::shutdown_background` would detach its
+/// threads while they exit, and glibc's `pthread_detach` can then read an unmapped stack.
+pub fn shut_down_runtime(runtime: Runtime) {
+    std::mem::forget(std::thread::spawn(move || drop(runtime)));
 }

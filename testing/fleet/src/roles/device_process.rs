@@ -70,7 +70,7 @@ pub fn run_device_process(config_path: &Path) -> Result<()> {
         }
         Ok(())
     });
-    runtime.shutdown_background();
+    muster_server::shut_down_runtime(runtime);
     result
 }
 
