@@ -21,7 +21,7 @@ quarter of the load: 76 million rows and 10,000 devices. Shards share nothing du
 | T10 | Node CPU per device against Zero | 20x less | 100x | 32x for a new device and 147x for a reconnect ([performance](release-benchmarks-0.4.0.md#version-010-against-zero)) | met; the goal only for a reconnect |
 | T11 | Devices settled per second at lists p99 2 s, from 1 to 8 shards | 80% of linear | 95%; 100,000 connections on a node | 45/s on one small shard and 288/s on eight: 80% ([below](#shards)). The connections were not measured | at the threshold |
 
-![Percentiles of T1](../docs/images/storm-full.svg)
+![Percentiles of T1](images/storm-full.svg)
 
 | Stage of a T1 device's lists, ms | The link alone | Mean | Mean of the slowest 1% |
 |---|---|---|---|
@@ -33,7 +33,7 @@ quarter of the load: 76 million rows and 10,000 devices. Shards share nothing du
 
 The slowest 1% send and receive 60 kB, which is 240 ms on their link; the mean is 24 kB.
 
-![Percentiles of the lists in T1 to T5](../docs/images/storm-cases.svg)
+![Percentiles of the lists in T1 to T5](images/storm-cases.svg)
 
 ## Bottlenecks
 

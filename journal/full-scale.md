@@ -2,7 +2,7 @@
 
 300 million rows and 40,000 devices on virtual machines with at most 8 cores and 24 GB of free disk
 each. Their network is a user-space tunnel with a round trip of about 3 ms, and their speed differs:
-under the same load, one primary was 15% busy and another 70%. `docs/performance.md` has the results.
+under the same load, one primary was 15% busy and another 70%. [The figures of the first release](first-release-figures.md) are the results.
 
 ## Fitting the roles on small machines
 
@@ -115,7 +115,7 @@ The nodes still close their sessions after 4.5 s without the stream, and then re
 ### Shards
 
 With two cores for each primary and node, one shard gave a lists p99 of 1.54, 1.55, 3.07 and 6.09 at 60, 90, 120 and 160 arrivals per second. From 120 on, even
-the TCP stage was slow: the device host was the limit. So the runs in `docs/performance.md` pin the primary and the node to one core each.
+the TCP stage was slow: the device host was the limit. So the published runs pin the primary and the node to one core each.
 Eight shards missed 2 s at 40 per second and shard. The primary of one lost up to 12% of its time to its host, and that shard's p99 was 1.1 to 4.9 over the window
 where most others had 1 to 2. I then chose 36, because it is 80% of the single shard's 45, and cancelled a run at 50 before its window.
 

@@ -122,6 +122,12 @@ S5 allows 1.3 times the p99 and the database's CPU. The p99 is 6.8, 4.7 and 3.6 
 `muster-sim plot --key lists_settle_ms` drew them. Only the `curve` of each report was kept from these machines, in whole milliseconds. The plot of T1 has the whole report of
 [its first run](scale-0.4.0.md#t1).
 
+![Percentiles of the lists in S1, for the worst run of each series](images/one-machine.svg)
+
+![Percentiles of the lists with 12 nodes, a killed node and a killed primary](images/one-machine-cases.svg)
+
+![Percentiles of the settle time in peer_push, for three runs of each version](images/peer-push.svg)
+
 | Plot | Line | Curve |
 |---|---|---|
 | `peer-push.svg` | 0.3.0, run 1 | 198 360 601 862 1007 1075 1149 1220 1270 1287 1288 1292 1292 1292 1292 1292 |
@@ -163,7 +169,107 @@ S1 on 3a69618b, with the seeds 1, 2 and 3, in the rounds above. The third round'
 | Devices' cores, % | 62, 58, 66 | 47, 45, 54 | 54, 51, 56 |
 
 The devices' share is a mean over 9 to 11 s, which includes seconds without arrivals. [An earlier failover](failure-at-peak.md#a-failover) took 10.1 s, in one run of another build, so the cause of the
-difference is unknown. S1 with 3 nodes did not run in this series, so the manual has [later runs](#s1-on-3-and-on-12-nodes) of 12 nodes.
+difference is unknown. S1 with 3 nodes did not run in this series, so the verdict is from [later runs](#s1-on-3-and-on-12-nodes) of 12 nodes.
+
+## The verdicts on 0.4.0
+
+The required figures are those of that release. S1 missed its 1 s: only the four runs from which the host withheld almost no CPU met it, because [the database is the limit](push-concurrency.md#roofline)
+and has little slack. A new device missed 1.5 ms and 180 kB. The kills and the `peer_*` workloads ran before the last bug fixes.
+
+Each case changes S1, and ran on such a machine. Times are at p99, and three values are the seeds 1, 2 and 3.
+
+| Case | Required | Lists | Freshness | Verdict |
+|---|---|---|---|---|
+| The relaying node is killed at 3 s: the devices that it held | 1.5 s | 1.17, 0.91, 1.23 s | | met |
+| The same runs: the reconnecting devices | | 1.55, 1.29, 2.47 s | 1.12, 0.81, 1.98 s | |
+| The primary is killed at 3 s, and Patroni promotes one of two standbys | 7.5 s at full size | 5.03, 4.29, 5.39 s | 2.73, 2.51, 3.62 s | not judged at this size |
+| `server.nodes=12`, on the same 9 cores | 1.3 times S1 | 6.48, 3.06, 2.27 s | 2.91, 1.60, 1.62 s | missed: 3.6 to 6.8 times |
+| `server.views=cold`: every node restarts empty first † | 2 s | 6.6, 6.5, 6.7 s | 3.6, 4.1, 3.7 s | missed |
+| `server.standby_round_trip_ms=20` † | 1.2 s | 2.59, 1.43, 1.29 s | | missed |
+| `server.ignores_shared_transactions=true`; one run † | 4 s | 8.6 s | | missed |
+
+† An earlier development build of 0.4.0. The simulated devices used 72 to 75% of their cores after the restart, and 71% in the first run with 12 nodes.
+
+Skewed traffic **misses** its target of half the throughput of even traffic. `storm_skewed.toml` with `--devices-per-process 40` applied 11,300 writes/s against 29,200,
+or 39%, in one run each of a development build.
+
+### Against Zero
+
+Zero [ran alternately with 0.1.0](#version-010-against-zero), and not beside 0.4.0. So these ratios to the medians of [the first series](#the-peer-workloads-against-030) are approximate.
+
+| Workload | Figure | Zero | 0.4.0 is better by |
+|---|---|---|---|
+| `peer_cold` | Server CPU per device | 85 ms (82 to 92) | 26x |
+| | Server memory | 7.2 GiB | 28x |
+| | Settled, p99 | 22.0 s (21.5 to 23.8) | 16x |
+| `peer_reconnect` | Server CPU per device | 97 ms (95 to 97) | 100x |
+| | Settled, p99 | 25.3 s (23.9 to 26.1) | 90x |
+| `peer_push`, with 10 devices, Zero's best case | Mutations/s | 775 (712 to 843) | 44x |
+
+### At full size
+
+These figures are from **separate machines**, and from development builds of 0.4.0. They were not repeated on the release.
+
+```sh
+muster-sim machine workloads/storm_full.toml --plan workloads/plans/full.toml --hosts $HOSTS --index $INDEX \
+  --set dataset.seed=6 --set seed=1 --set check.convergence_timeout_s=30
+```
+
+In T1, 20,116 of 40,000 devices reconnect within 60 s with 1.2 million pending writes, to 303 million rows on four shards. Each column is one run
+of a successive build.
+
+| Seed | 1 | 2 | 3 | Required |
+|---|---|---|---|---|
+| Lists, p50 | 0.38 s | 0.33 s | 0.33 s | |
+| Lists, p99 | **0.90 s** | 0.65 s | 0.64 s | 0.75 s |
+| All queries, p99 | 1.47 s | 1.40 s | 1.37 s | 1.5 s |
+| Freshness, p99 | **337 ms** | 177 ms | 186 ms | 250 ms |
+
+![Percentiles of the lists, all queries and freshness in the worst run of T1](images/separate-machines.svg)
+
+The worst run decides, so T1 is **missed**. In the first, one primary lost over a core to its host; the other three shards had 0.69 to 0.77 s. Two round trips take 175 ms,
+the nodes use 24 to 25 ms of CPU per device, and the primaries are about 40% busy. The tail has the longest backlogs, and the devices whose old lists the node no longer knows.
+
+**A fourth run never reached its storm.** In its first sync a node lost its stream under load, and 8 devices then kept some lists `loading` for nine minutes, although they were connected. That
+breaks P4, and [its probable cause is a bug in the device's `Hello`](scale-0.4.0.md#lists-that-stayed-loading), which is fixed. The run has not been repeated.
+
+| | Case | Required | Result | Verdict |
+|---|---|---|---|---|
+| T11 | Throughput on 2, 4 and 8 shards, each with a saturated one-core node, against the 5,017 writes/s of one; two runs each | 85% of linear on 8 | 82 and 77%; 88 and 99%; 76 and 70% | missed |
+| T12 | One shard of T1 after a silent outage, at 150 ms, 1 Mbit/s and 2% real packet loss; one run | lists 3 s | 2.31 s | met |
+| T14 | 20,000 devices reconnect to one shard of 40 million rows, with an 8-core primary; two runs | lists 2 s | 14.1 and 12.3 s | missed |
+| T5, T13 | T1 with 500 writes on every device; with uneven arrivals and bulk transactions | 100 s; lists 1.2 s | | not run |
+| T17 | A key of 15 million rows moves during T1 | a pause of 2 s | Only [a tenth of that size](../docs/shards.md#moving-a-key) has been run | not run |
+
+- **T11** ends with its slowest shard, and the machines differ. The eight shards of one run took 17 to 31 s, and a second run of a single shard had
+  half of the first's throughput. A node's CPU per device was 9.5 ms on one shard and 9.6 ms on eight.
+- In **T14** the primary applies 16,300 to 17,300 writes/s of the 19,500 that arrive, and is 78 to 86% busy. More than half of the pushes in progress wait for their commit.
+  One run with `shard_connection_count = 200` kept it 89% busy, and took 5.0 s.
+
+These runs had PostgreSQL 18, one standby per shard and the `release` profile, on AMD EPYC virtual machines. Primaries have 8 cores, with huge pages except in T11. In T1 each of the
+eight nodes has 3 cores and `view_memory_mb = 7000`. T11, T12 and T14 use `shard_scaling.toml`, `storm_shard_radio.toml` and `storm_sustained.toml`, with the plans
+`shard_scaling.toml`, `shard.toml` and `sustained.toml`. The network is a user-space tunnel with 1,500-byte packets and a round trip of 1 to 3 ms, which uses
+about half a core of a busy server. The machines' speed varies by up to a factor of two. [The journal](scale-0.4.0.md) has every run.
+
+### Ten times the size
+
+```sh
+python3 testing/capacity_model.py    # --help lists the inputs of another storm
+```
+
+This queueing model has the costs of T1's first run. Nothing above 40,000 devices has been run, so the rows of T16 are predictions.
+
+| Case | Predicted lists, p99 | Measured |
+|---|---|---|
+| T1 | 0.66 s | 0.90 s in that run; then 0.65 and 0.64 s |
+| T12 | 2.33 s | 2.31 s |
+| T14 | 11.6 s | 14.1 and 12.3 s |
+| T11 on 1 and 8 shards, as writes/s | 5,900; 48,300 | 5,017 and 2,421; 30,337 and 27,996 |
+| T16: 400,000 devices, of which half reconnect in 60 s, on 4, 16, 20 and 40 shards | 219 s; 11 s; 0.88 s; 0.66 s | |
+
+It is within 20% except for T11 and T1's first run, because it does not model a host that takes a machine's cores away. **The first limit at 400,000 devices is
+the primaries' CPU.** An 8-core primary applies about 280 backlogs a second, so the fleet needs at least 20 shards if some are as slow as the slowest measured one.
+Nodes then need about 570 GB of memory in all. Every node polls every shard, which with 40 shards costs each primary 78 connections and 0.2 cores.
 
 ## Earlier figures
 
@@ -179,7 +285,7 @@ S1 on bef79f15, alternately with 0.3.0:
 | Node CPU per device | 31, 33, 36 ms | 20, 19, 19 ms |
 | Database CPU | 82, 89, 114 s | 49, 47, 46 s |
 
-The host withheld 41 to 247 s from each run, and two runs of 0.3.0 were invalid. The manual's figures for a distant standby, for undeclared transactions and for skew are from that commit too, and those for
+The host withheld 41 to 247 s from each run, and two runs of 0.3.0 were invalid. The figures above for a distant standby, for undeclared transactions and for skew are from that commit too, and those for
 [empty nodes](failure-at-peak.md#empty-nodes) from 4a17913d. [Another page](scale-0.4.0.md) has the runs on separate machines. The peer workloads ran once each:
 
 | Workload | Figure | 0.3.0 | 0.4.0 |

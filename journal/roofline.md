@@ -32,7 +32,7 @@ Times are CPU per device unless stated. A share is of the nodes' CPU, or of the 
 | Socket reads, sessions, the scheduler | | 1.9 ms | 21% |
 | Device commit, wall time | One fsync of 0.22 ms per checkpoint | 12 ms until the lists settle in the full-size T1, nearly all on light devices | 2% of the settle time |
 
-No stage's CPU decides T1. Of its mean of 675 ms, the link alone takes 417 ms and backoff 100 ms (`docs/performance.md`). CPU decides the cases that saturate something.
+No stage's CPU decides T1. Of its mean of 675 ms, the link alone takes 417 ms and backoff 100 ms. CPU decides the cases that saturate something.
 
 ## Inside a push
 

@@ -54,6 +54,6 @@ checkpoint went out after 5 ms and took the stock list along. The second change 
 
 ## Against 0.3.0
 
-Commit ddad45c4 and 0.3.0 ran alternately; [the manual](../docs/performance.md#a-storm-on-one-machine) has the six runs. The devices used 53 to 57% of their cores.
+Commit ddad45c4 and 0.3.0 ran alternately; `git log -p docs/performance.md` has the six runs. The devices used 53 to 57% of their cores.
 Before the write path was rebuilt, with only the correctness fixes, the same seeds had 8.7, 8.9 and 11.7 s against 0.3.0's 11.0, 8.4 and 8.6 s. The last of
 those runs failed, with four connected devices `stale` at its end.

@@ -1,7 +1,7 @@
 """Predicts the lists' settle times of a Wicklow storm, with a queueing model of each shard.
 
-Without arguments it prints the cases of docs/performance.md. The costs are measured ones, from one run of
-workloads/storm_full.toml; journal/scale-0.4.0.md says how, and which predictions were wrong.
+Without arguments it prints the cases of journal/release-benchmarks-0.4.0.md. The costs are measured ones, from one
+run of workloads/storm_full.toml; journal/scale-0.4.0.md says how, and which predictions were wrong.
 """
 
 import argparse
