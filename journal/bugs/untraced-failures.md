@@ -15,6 +15,11 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | `partition_hang.toml` and `partition_overflow.toml` on ea1082bc | Both passed, and the node detected the fault, but no device was delayed. A fault chooses its node by open files, and always hits the first partition, which probably had no device. These runs say nothing about devices, and nor did one of each on the node with the most open files. With two nodes of one partition each, the hang passed and delayed lists by 10.6 s. The overflow then ended with an error because the node did not report it, probably since one partition's queue is four times as large. |
 | One shard of T5 on 479790f9, on separate machines | 99% of the devices had their lists after 131 s, and the last after 173 s, although all machines were idle from 145 s. It kept one connection, and got 448 kB in 128 s, with checkpoints up to a minute old. The nodes' tunnels had dropped 4 to 5% of their packets since their start, so TCP's backoff is the suspect. No socket was inspected. |
 
+These have a probable cause, from logs and code, and no test of their own:
+
+- [`boards.toml` with more conflicts has violations](boards-with-more-conflicts-has-violations.md). One report of P1 was not reproduced.
+- In T5, [results stayed `current` on saturated device hosts](light-device-stays-current-on-a-saturated-host.md), and [the checker reported a kept row as a ghost](checker-reports-kept-row-with-confirmed-copy.md).
+
 ## Seen by the independent tests of 0.4.0
 
 None has a script of its own. The first three are from records of a load under faults.
