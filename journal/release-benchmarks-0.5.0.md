@@ -77,6 +77,16 @@ Each exited with 0, had 0 violations, and settled every device. Times are in ms.
 
 S1's p99 lies within 0.4.0's range of 0.58 to 2.45 s, and so does the database's CPU. These runs therefore establish no gain over 0.4.0, only that the loss of f96e94d4 is gone. No percentile curves were kept, so there are no plots.
 
+## S1 with the restored checks
+
+3142f458 against 0.4.0, alternately, with seeds 1 to 3 and 0 violations. The median is worse than 0.4.0's, and the 0.85 s above is not a figure of this code.
+The host withheld more CPU from the newer build, so the size of the gap is uncertain.
+
+| Version | Lists p50, s | Lists p99, s | Database's CPU, s | Withheld CPU, s |
+|---|---|---|---|---|
+| 0.4.0 | 1.16, 0.33, 0.44 | 2.53, 0.59, 0.74 | 49.2, 41.7, 46.1 | 2, 2, 9 |
+| 3142f458 | 0.67, 0.71, 0.95 | 2.36, 1.90, 2.44 | 52.4, 51.7, 54.9 | 33, 26, 19 |
+
 ## The loss in `peer_push`
 
 The median is 28,383 writes/s against 0.4.0's 34,791, or **18% lower**, and the ranges do not overlap. The database needs 108 to 125 us per write against 92 to 100. By the medians, the node needs 20% more CPU and the devices 30% more.

@@ -12,4 +12,4 @@ within the fence.
 **Cost.** The move takes longer, and the source keeps its copies while any shard names them. A file that was uploaded during the move
 is NULL for programs between the switch and the second pass. `fence` and `assign` copy none.
 
-**Test.** `moved_attachment_cases.py`, `restore_of_former_shard_loses_attachment.py`.
+**Test.** `moved_attachment_cases.py` (its `check_move` was `moved_attachment_is_null_for_programs`), `restore_of_former_shard_loses_attachment.py`.
