@@ -13,6 +13,7 @@
 --
 -- A scope is a JSON object. It is empty for undeclared code, which can write any row, and otherwise has:
 --   table_id   a table that the mutation writes
+--   table      its name, because a stored scope can outlast the id
 --   columns    the columns that it writes, unless that can be any
 --   key        if it writes one row, the result of muster.describe_key with the names of the parameters
 --   has_code   a trigger or a cascade writes it, which the device does not predict
@@ -65,12 +66,27 @@ BEGIN
                        ELSE confupdtype NOT IN ('a', 'r') AND statement -> 'updated' <> '[]' AND statement -> 'written' ? attname END);
         RETURN QUERY
         SELECT jsonb_strip_nulls(jsonb_build_object(
-            'table_id', table_id, 'has_code', has_trigger OR has_cascade,
+            'table_id', table_id, 'table', muster.format_relation(table_id), 'has_code', has_trigger OR has_cascade,
             'columns', CASE WHEN statement ->> 'action' = 'Update' AND NOT has_trigger AND NOT has_cascade THEN statement -> 'written' END,
             'key', CASE WHEN NOT has_cascade THEN muster.describe_key(statement, mutation.parameter_names) END))
         FROM (SELECT origin.table_id FROM muster.list_column_origins(target_id, '*') AS origin
               UNION SELECT reached.table_id FROM muster.list_reached_tables(statement, binding) AS reached WHERE has_cascade AND events <> 0) AS tables;
     END LOOP;
+END $$;
+
+-- A stored scope for the present tables. A migration, a dump or a key's move can give its name to another one. If that is missing
+-- or has members, the scope can be any table.
+CREATE OR REPLACE FUNCTION muster.resolve_scope(scope jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    names name[];
+BEGIN
+    IF NOT scope ? 'table_id' OR muster.format_relation((scope ->> 'table_id')::oid) = scope ->> 'table' THEN
+        RETURN scope;
+    END IF;
+    names := parse_ident(scope ->> 'table');
+    RETURN scope - '{table_id, file_id}'::text[] || coalesce((
+        SELECT jsonb_build_object('table_id', own.oid) FROM pg_class AS own JOIN pg_namespace AS n ON n.oid = relnamespace
+        WHERE (nspname, relname) = (names[1], names[2]) AND muster.is_plain_table(own.oid)), '{}');
 END $$;
 
 -- The time before which a device that showed the position of `basis` had every commit, in Unix microseconds.
@@ -114,7 +130,11 @@ DECLARE
     known_scopes jsonb;
     divergences jsonb;
 BEGIN
-    SELECT coalesce(jsonb_agg(scope || jsonb_build_object('skipped_at_us', muster.get_microseconds(started_at))), '[]') INTO divergences FROM muster.possible_skips
+    -- A copy or a rewrite of the table gives the versions from before the skip a later commit time.
+    SELECT coalesce(jsonb_agg(resolved || jsonb_build_object('skipped_at_us', CASE
+               WHEN (resolved ->> 'file_id')::oid = pg_relation_filenode((resolved ->> 'table_id')::oid) THEN muster.get_microseconds(started_at)
+               ELSE muster.get_empty_basis() END)), '[]')
+    INTO divergences FROM muster.possible_skips, muster.resolve_scope(scope) AS resolved
     WHERE (subject, device_id) = (own_subject, device) AND CASE WHEN stream_id = stream THEN sequence >= first_sequence
         ELSE first_sequence = 0 AND muster.get_microseconds(muster.find_commit_time(xmin)) > seen_at_us END;
     FOR diverged IN
@@ -133,12 +153,12 @@ BEGIN
 END $$;
 
 -- The elements of muster.list_divergences for the `scopes` of a rejected write.
-CREATE OR REPLACE FUNCTION muster.describe_divergences(scopes jsonb, mutation text, code text) RETURNS jsonb LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION muster.describe_divergences(scopes jsonb, mutation text, code text) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     divergences jsonb := '[]';
 BEGIN
     FOR index IN 0 .. jsonb_array_length(scopes) - 1 LOOP
-        divergences := divergences || (scopes -> index || jsonb_build_object('mutation', mutation, 'code', code));
+        divergences := divergences || (muster.resolve_scope(scopes -> index) || jsonb_build_object('mutation', mutation, 'code', code));
     END LOOP;
     RETURN divergences;
 END $$;

@@ -32,7 +32,7 @@ BEGIN
                  concat(quote_ident(attname), ' COLLATE ' || nullif(indcollation[number], 0)::regcollation) AS operand
             WHERE indexrelid = index_id AND 0 <> ALL (indkey[0 : number]))
         SELECT string_agg(format(
-            '(SELECT xmin FROM ONLY %s WHERE %s AND (traced.is_changed AND %L OR NOT muster.is_running_xid(xmin)) ORDER BY %s USING %s NULLS %s LIMIT 1)',
+            '(SELECT xmin FROM ONLY %s AS neighbor WHERE %s AND (traced.is_changed AND %L OR NOT muster.is_running_xid(xmin)) ORDER BY %s USING %s NULLS %s LIMIT 1)',
             indrelid::regclass, concat_ws(' AND ', pg_get_expr(indpred, indrelid), bound.comparison, (
                 SELECT string_agg(comparison, ' AND ') FROM comparisons WHERE number < ordering.number AND strategy = 3)),
             indnkeyatts > 1 OR NOT indisunique, ordering.operand, ordering.operator, CASE WHEN ordering.has_nulls_first THEN 'FIRST' ELSE 'LAST' END), ' UNION ALL ')
@@ -51,7 +51,8 @@ BEGIN
     PERFORM muster.check_node_role();
     FOR query IN
         SELECT (SELECT 'SELECT EXISTS (SELECT FROM (' || string_agg(format(
-                    'SELECT source, ctid = ANY (%L) AS is_changed FROM ONLY %s AS source WHERE %s', coalesce(changed_tids, '{}'), id::regclass, condition), ' UNION ALL ')
+                    'SELECT own.*::%2$s AS source, ctid = ANY (%1$L) AS is_changed FROM ONLY %2$s AS own WHERE %3$s',
+                    coalesce(changed_tids, '{}'), id::regclass, condition), ' UNION ALL ')
                     || ') AS traced, LATERAL (' || muster.format_neighbor_query(indexrelid) || ') AS neighbors (row_xid) WHERE muster.is_after_snapshot(row_xid, $1))'
                 -- The sum of a whole table's xids has its phantoms.
                 FROM unnest(array_remove(conditions, 'true') || CASE WHEN changed_tids IS NOT NULL THEN ARRAY[format('ctid = ANY (%L)', changed_tids)] END) AS condition)

@@ -9,9 +9,9 @@ CREATE OR REPLACE FUNCTION muster.find_device_commit(device uuid, row_xid xid, c
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 BEGIN
     SELECT last.unchecked_ids, last.unseen_xids INTO unchecked_ids, unseen_xids
-    FROM (SELECT xmin AS own_xid, * FROM muster.device_commits WHERE device_id = device AND recorded_at <= committed_at ORDER BY recorded_at DESC LIMIT 1) AS last
+    FROM (SELECT xmin AS present_xid, * FROM muster.device_commits WHERE device_id = device AND recorded_at <= committed_at ORDER BY recorded_at DESC LIMIT 1) AS last
     -- A subtransaction has the commit time of its transaction, whose xid precedes it.
-    WHERE muster.find_commit_time(own_xid) = committed_at AND age(own_xid) >= age(row_xid);
+    WHERE present_xid = own_xid AND muster.find_commit_time(own_xid) = committed_at AND age(own_xid) >= age(row_xid);
 END $$;
 
 -- `seen` or `unchecked` for a version that the device has made, unless it was from an unseen one. Otherwise NULL.

@@ -102,7 +102,8 @@ CREATE OR REPLACE FUNCTION muster.find_version_basis(
     row_xid xid, table_id oid, lost_write jsonb, marked_xid bigint, finished_xid bigint, loaded_xid bigint)
 RETURNS bigint LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write -> 'branched_at_us' = 'null'
+    -- A dump does not say which of its rows a device had shown.
+    IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write @> '{"branched_at_us": null, "has_seen_time": false}'
         OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
            AND (muster.is_xid_before(row_xid, (lost_write ->> 'declared_xid')::bigint) IS NOT FALSE OR muster.find_commit_time(row_xid) IS NULL)
         OR lost_write ? 'doubt' AND muster.classify_own_version(row_xid, table_id, (lost_write ->> 'device')::uuid, NULL, NULL)

@@ -3,11 +3,13 @@ ALTER TABLE muster.mutations ADD versionless_functions jsonb NOT NULL DEFAULT '[
 
 -- A transaction of a device's writes, which committed soon after `recorded_at`. The device has seen the row versions that it has
 -- made, except those of the subtransactions `unseen_xids`, and perhaps those in the tables `unchecked_ids`, where 0 stands for all.
+-- A loaded dump has another xmin than `own_xid`.
 CREATE TABLE muster.device_commits (
     device_id     uuid NOT NULL,
     recorded_at   timestamptz NOT NULL,
     unchecked_ids oid[] NOT NULL,
     unseen_xids   xid[] NOT NULL,
+    own_xid       xid NOT NULL DEFAULT pg_current_xact_id()::xid,
     PRIMARY KEY (device_id, recorded_at)
 );
 

@@ -36,7 +36,7 @@ const ORIGINS_SQL: &str = "(
     WHERE sequence > covered_sequence)";
 
 /// Each table of the target, the source's rows for it, and what happens to a row that it has already.
-const TABLES: [(&str, &str, &str); 7] = [
+const TABLES: [(&str, &str, &str); 8] = [
     (
         "write_streams",
         "muster.write_streams",
@@ -51,6 +51,12 @@ const TABLES: [(&str, &str, &str); 7] = [
     ),
     ("rejections", "muster.rejections", "DO NOTHING"),
     ("write_effects", "muster.write_effects", "DO NOTHING"),
+    (
+        "possible_skips",
+        "(SELECT subject, device_id, scope_hash, scope - 'file_id' AS scope, stream_id, sequence, started_at FROM muster.possible_skips)",
+        "(subject, device_id, scope_hash) DO UPDATE
+         SET scope = excluded.scope, stream_id = excluded.stream_id, sequence = excluded.sequence, started_at = excluded.started_at",
+    ),
     ("claim_sets", "muster.claim_sets", "DO NOTHING"),
     ("waits", "muster.waiting_writes", "DO NOTHING"),
     (
