@@ -18,3 +18,14 @@ The random histories compare a copy of the device that makes and undoes writes w
 write and its undo, a few histories in a thousand still differ in a row's presence before a verdict, because the write has changed what that
 step decided. Replaying the step would need its former memberships. `MUSTER_EXACT_UNDO=1` finds those histories, and
 `undo_after_a_checkpoint_keeps_the_row_of_an_earlier_write` is one of them, expected to fail. The form with a `LIMIT` [is fixed](bugs/undo-removed-a-written-row-beyond-the-limit.md).
+
+## Rows of large sets
+
+Of 12 failing seeds in 48,000 histories, seven were [two](bugs/undo-left-a-row-beyond-the-limit.md) [bugs](bugs/retained-row-ignored-left-join-condition.md) of the undo, and two [one of large sets](bugs/copy-missed-origin-in-later-set.md).
+In the other three, the undone write had loaded a row of a large set, which stays in memory. That row then supplied a true value, or proved a pending row, where the device that never wrote could not tell.
+
+| Option | Outcome |
+|---|---|
+| Unload those rows at the undo | Not built. It would take a true value off the screen. |
+| The test loads them into the other device too | It failed: a device decides nothing again for a row that no write names. |
+| The test also accepts the result of a restarted device that has those rows | Chosen. The comparison stays exact. |

@@ -9,7 +9,7 @@ Offline it stays missing. An open list keeps it.
 **Cause.** A rejected write puts every root in doubt whose candidate witness it targets. `prove_other_witnesses` lifts that only by a proof at the query's own position. The new witness's image is
 from a later one, so there is none. In the test, the row stays without the rejection, with an image of the list's position, or if the list is open.
 
-**Open.** No fix was tried. A proof at the later position also needs the root's own filter there, and no other list has the projects. The estimate could instead ignore
-rejected candidates beside a matching witness without a rejection, as it does beside a confirmed one (`find_matches`). That needs long runs of the random histories.
+**Fix.** The estimate ignores the rejected candidates beside any matching witness without a rejection, as it did beside a confirmed one. A proof at the later
+position was no option, because it also needs the root's own filter there. 40,000 random histories had the same failures with and without the fix.
 
-**Test.** `reopened_list_keeps_the_row_of_an_accepted_witness_beside_a_rejected_write`, which is expected to fail.
+**Test.** `reopened_list_keeps_the_row_of_an_accepted_witness_beside_a_rejected_write`.

@@ -14,4 +14,4 @@ The reopened list took its members for shown, and not that row.
 
 **Test.** `reopened_list_keeps_a_written_row_that_an_unproven_row_has_passed`. The fleet had it in 1 of 26 runs, and was not run again with the fix.
 
-Of 8,000 further [histories](../../docs/contributing/overlay-histories.md), seeds 101752 and 107752 break the rule `Undo`, in the same way without the fix. They were not traced.
+Of 8,000 further [histories](../../docs/contributing/overlay-histories.md), seeds 101752 and 107752 break the rule `Undo`, in the same way without the fix. [That rule was too strict](../undo-revisions.md#rows-of-large-sets).

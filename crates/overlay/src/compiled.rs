@@ -298,6 +298,21 @@ impl CompiledQuery {
         columns.map(|&column| self.get_column_number(column))
     }
 
+    /// The source and the number of each column that decides which row `source` has: the links from
+    /// the root to it, and the conditions of the left joins on that path.
+    pub fn iter_partner_columns(&self, source: usize) -> impl Iterator<Item = (usize, usize)> {
+        let path = std::iter::successors(Some(source), |&source| Some(self.sources[source].parent));
+        path.take_while(|&source| source > 0).flat_map(|source| {
+            let compiled = &self.sources[source];
+            let links =
+                compiled.parent_link_columns.iter().map(|&number| (compiled.parent, number));
+            let conditions = (compiled.filter_reads.iter().chain(&compiled.residual_reads))
+                .filter(|_| compiled.kind == Some(LinkKind::LeftJoin))
+                .flat_map(|reads| &reads.columns);
+            links.chain(conditions.map(|&column| (column.source, self.get_column_number(column))))
+        })
+    }
+
     /// The numbers of the columns that link `source` to its parent and to its children.
     pub fn iter_link_columns(&self, source: usize) -> impl Iterator<Item = usize> {
         let children = self.sources[source].children.iter();

@@ -185,6 +185,12 @@ impl Write {
             .collect()
     }
 
+    /// The other rows that the statement reads, if the parameters identify them.
+    pub fn iter_origins(&self) -> impl Iterator<Item = RowId> {
+        (1..self.statement.tables.len())
+            .filter_map(|source| Some(self.find_input(ColumnRef { source, column: 0 })?.0))
+    }
+
     /// Whether the assignment with `index` is a column's default, or reads a column of the target that `has_default`.
     pub fn rests_on_default(&self, index: usize, has_default: impl Fn(usize) -> bool) -> bool {
         let BoundStatement { plan, tables, .. } = &*self.statement;

@@ -7,20 +7,23 @@ use muster_plan::{Action, QualifiedName, QueryPlan, Value, decode_row, encode_ro
 use crate::affected_roots::AffectedRoots;
 use crate::compiled::CompiledQuery;
 use crate::members::Members;
+use crate::mutation::Write;
 use crate::query_rows::QueryRows;
 use crate::tables::{RowId, encode_key, is_unknown};
 use crate::{MutationId, Overlay, OverlayError, Progress, QueryId};
 
 impl Overlay {
-    /// The entry keys of the rows of `table` that the logged mutations up to `last_id` write or have
-    /// an image of. A key may repeat.
+    /// The entry keys of the rows of `table` that the logged mutations up to `last_id` write, have
+    /// an image of, or compute a value from. A key may repeat.
     pub fn list_written_keys(&self, table: &QualifiedName, last_id: MutationId) -> Vec<Vec<u8>> {
         let mutations = self.log.iter_after(0).take_while(|mutation| mutation.id <= last_id);
         let is_in_table = |row: &RowId| self.tables.get_table_name(row.table) == table;
         let mut keys = Vec::new();
         for mutation in mutations {
             let writes = mutation.writes.iter().filter(|write| is_in_table(&write.row));
-            let rows = mutation.images.keys().filter(|row| is_in_table(row));
+            // An origin has no image if its set has arrived after the mutation.
+            let origins = Vec::from_iter(mutation.writes.iter().flat_map(Write::iter_origins));
+            let rows = mutation.images.keys().chain(&origins).filter(|row| is_in_table(row));
             keys.extend(
                 (writes.map(|write| write.key_values.clone()))
                     .chain(rows.filter_map(|row| decode_row(&row.key).ok()))

@@ -427,6 +427,7 @@ impl Display {
             result = self.compute_rows(&rows, &identities, false);
         }
         self.identities = identities;
+        former_overflow.iter().for_each(|(id, _)| self.record_uncut_roots(*id, &result.rows));
         let moved_up_keys = self.list_moved_up_keys(members, &result.rows);
         self.is_history_changed |= moved_up_keys != self.moved_up_keys;
         self.moved_up_keys = moved_up_keys;

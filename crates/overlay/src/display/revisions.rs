@@ -16,7 +16,7 @@ use crate::log::Log;
 use crate::mutation::LoggedMutation;
 use crate::query_rows::QueryRows;
 use crate::tables::{Key, RowId};
-use crate::{MutationId, Progress};
+use crate::{MutationId, Progress, RowList};
 
 /// For each root, the states that it had before some writes, the oldest first. Each has the last of those writes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,13 +115,15 @@ pub(super) struct FormerRoot {
     pub rejected_id: MutationId,
 }
 
-/// The fields, other than those of the key, that read a column which one of `writes` assigns in its row.
+/// The fields, other than those of the key, that depend on a column which one of `writes` assigns in its row.
 fn list_assigned_fields(query: &CompiledQuery, writes: &[(&RowId, &LoggedMutation)]) -> Vec<usize> {
-    let is_assigned = |&column: &ColumnRef| {
-        let (table, number) =
-            (query.sources[column.source].table.id, query.get_column_number(column));
-        (writes.iter().filter(|(row, _)| row.table == table))
+    let is_input_assigned = |(source, number): (usize, usize)| {
+        (writes.iter().filter(|(row, _)| row.table == query.sources[source].table.id))
             .any(|(row, mutation)| mutation.iter_assigned_columns(row).any(|other| other == number))
+    };
+    let is_assigned = |&column: &ColumnRef| {
+        is_input_assigned((column.source, query.get_column_number(column)))
+            || query.iter_partner_columns(column.source).any(is_input_assigned)
     };
     let fields =
         (0..query.field_reads.len()).filter(|field| !query.plan.key_fields.contains(field));
@@ -242,6 +244,20 @@ impl Display {
             self.root_revisions.remove_key(key);
         }
         self.is_history_changed |= self.root_revisions.add_state(key, write_id, state);
+    }
+
+    /// Records that the store lacked the roots which the LIMIT had cut, and which the writes up to `write_id`
+    /// have moved into `shown`. No decision has changed them.
+    pub(super) fn record_uncut_roots(&mut self, write_id: MutationId, shown: &RowList) {
+        let Some(former) = self.result.as_ref().filter(|_| self.window.is_some()) else { return };
+        for key in &self.history_roots {
+            let is_uncut = self.entries[key].row.as_ref().is_some_and(|row| {
+                shown.find_row(row.get_sort_key()).is_some()
+                    && former.rows.find_row(row.get_sort_key()).is_none()
+            });
+            self.is_history_changed |=
+                is_uncut && self.root_revisions.add_state(key, write_id, None);
+        }
     }
 
     /// Records the roots that the writes up to `write_id` have moved into or out of `former_overflow`.

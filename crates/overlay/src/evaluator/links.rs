@@ -19,6 +19,8 @@ struct Matches<'a> {
     rows: Vec<(Binding<'a>, Verdict)>,
     /// Whether any row matches, those that the device does not have included.
     verdict: Verdict,
+    /// A witness decides the subquery, whatever the disputed candidates are.
+    has_undisputed_witness: bool,
 }
 
 /// The parent's side of a link.
@@ -52,7 +54,7 @@ impl<'a> Evaluator<'a> {
 
     /// Binds the partner of a join, and returns whether there is one.
     pub(super) fn bind_partner(&mut self, source: usize, is_required: bool) -> Verdict {
-        let Matches { rows, verdict } = self.find_matches(source);
+        let Matches { rows, verdict, .. } = self.find_matches(source);
         let is_same_row = self.get_parent_link(source).is_unchanged;
         let shared_row = Rc::new(RowState::default());
         let [before, after] = PHASES.map(|phase| {
@@ -102,15 +104,16 @@ impl<'a> Evaluator<'a> {
         let needs_written_rows_only = is_list_valid
             && compiled.kind == Some(LinkKind::Subquery)
             && compiled.children.is_empty();
-        let mut matches = Matches { rows: Vec::new(), verdict: Verdict::NOT_TRUE };
+        let mut matches =
+            Matches { rows: Vec::new(), verdict: Verdict::NOT_TRUE, has_undisputed_witness: false };
 
         let mut seen_keys = HashSet::default();
-        let (dispute_count, mut has_confirmed_witness) = (self.inputs.disputed_rows.len(), false);
+        let dispute_count = self.inputs.disputed_rows.len();
         let parent_path = self.bindings[compiled.parent].confirmed.clone();
         for path in parent_path.iter().flat_map(|path| path.iter_children(source)) {
             let row = RowId { table: compiled.table.id, key: path.get_key(source) };
             if needs_written_rows_only && !rows.is_targeted(&row) {
-                (matches.verdict, has_confirmed_witness) = (Verdict::TRUE, true);
+                (matches.verdict, matches.has_undisputed_witness) = (Verdict::TRUE, true);
             } else {
                 self.test_row(
                     source,
@@ -151,7 +154,7 @@ impl<'a> Evaluator<'a> {
             }
         }
         self.add_missing_rows(source, &link, [link.is_confirmed, is_list_valid], &mut matches);
-        if has_confirmed_witness {
+        if matches.has_undisputed_witness {
             self.inputs.disputed_rows.truncate(dispute_count);
         }
         matches.verdict.is_changed |= matches.verdict.before != matches.verdict.after;
@@ -182,6 +185,7 @@ impl<'a> Evaluator<'a> {
         if is_missing || linked.before != Truth::True && linked.after != Truth::True {
             return;
         }
+        let dispute_count = self.inputs.disputed_rows.len();
         self.inputs.add_row(self.rows.query, source, row, &state);
         self.bind_row(source, binding.clone());
         let is_guaranteed = is_presence_unknown && self.has_foreign_key(source);
@@ -215,6 +219,11 @@ impl<'a> Evaluator<'a> {
                 .extend(ordinal.map(|ordinal| (source, row.clone(), ordinal)));
         }
         matches.verdict = matches.verdict.or(verdict);
+        let compiled = &self.rows.query.sources[source];
+        matches.has_undisputed_witness |= verdict.after == Truth::True
+            && compiled.kind == Some(LinkKind::Subquery)
+            && compiled.is_monotone
+            && self.inputs.disputed_rows.len() == dispute_count;
         // A row whose link is unknown may be a match, but its columns are not the partner's.
         let restrict = |linked, truth| if linked == Truth::True { truth } else { Truth::NotTrue };
         verdict.before = restrict(linked.before, verdict.before);

@@ -374,9 +374,6 @@ impl<'a> Evaluator<'a> {
         self.project_row(Phase::After, true, Some(shown), |evaluator, field| {
             let reads = &query.field_reads[field];
             let is_outdated = |&column: &ColumnRef| {
-                let mut path = std::iter::successors(Some(column.source), |&source| {
-                    (source > 0).then(|| query.sources[source].parent)
-                });
                 let is_affected = |source: usize, number| {
                     let is_written = |state: &Rc<RowState>| {
                         state.get_write_id(number) > 0
@@ -392,12 +389,8 @@ impl<'a> Evaluator<'a> {
                 let is_root_key =
                     column.source == 0 && query.plan.sources[0].table.key.contains(&column.column);
                 !is_root_key && is_affected(column.source, query.get_column_number(column))
-                    || path.any(|source| {
-                        query.sources[source]
-                            .parent_link_columns
-                            .iter()
-                            .any(|&number| is_affected(query.sources[source].parent, number))
-                    })
+                    || (query.iter_partner_columns(column.source))
+                        .any(|(source, number)| is_affected(source, number))
             };
             let is_current =
                 !reads.columns.iter().any(is_outdated) && !is_unknown(&shown.get_fields()[field]);

@@ -365,6 +365,16 @@ impl TestDevice {
         fork
     }
 
+    /// As `fork`, with the paged queries' entries of `rows` loaded. Returns `None` if that loads no further one.
+    pub fn fork_with_rows(&self, rows: BTreeSet<(Name, Vec<u8>)>) -> Option<Self> {
+        let has_new_entry = |query: &TestQuery| {
+            let mut keys = query.confirmed.iter().flat_map(|confirmed| confirmed.entries.keys());
+            keys.any(|key| query.is_loaded(key, &rows) && !query.is_loaded(key, &self.written_rows))
+        };
+        (self.queries.values().any(has_new_entry))
+            .then(|| Self { written_rows: rows, ..self.fork() }.fork())
+    }
+
     /// Stores the server's verdicts, and advances those of `ids` that are open and not held.
     pub fn apply_checkpoint(&mut self, server: &Server, ids: &[QueryId]) {
         self.ordinal += 1;

@@ -213,3 +213,36 @@ fn joined_value_of_a_pending_row_is_predicted_while_its_only_copy_is_older_than_
     wicklow.synchronize();
     assert_eq!(get_name(&mut wicklow), (json!(["Quay"]), vec![]));
 }
+
+#[test]
+fn retained_row_loses_the_partner_whose_left_join_condition_a_write_fails() {
+    let query = (
+        "my_urgent_sites",
+        "SELECT j.id, s.name FROM jobs j LEFT JOIN sites s ON s.id = j.site_id AND j.priority < 4 \
+         WHERE j.technician_id = :auth_technician_id",
+    );
+    let defer_job = ("defer_job", "UPDATE jobs SET priority = 5 WHERE id = :job_id");
+    let mut wicklow = Wicklow::with_definitions(&[query], &[MUTATIONS[0], defer_job]);
+    wicklow.put_job(1, json!({}));
+    wicklow.synchronize();
+    wicklow.mutate("start_job", json!({"job_id": format_uuid(1)}));
+    update_job(&mut wicklow, json!({"technician_id": 2}));
+    assert_eq!(wicklow.get_column("my_urgent_sites", "name"), json!(["Harbour"]));
+    wicklow.mutate("defer_job", json!({"job_id": format_uuid(1)}));
+    assert_eq!(wicklow.get_column("my_urgent_sites", "name"), json!([null]));
+}
+
+#[test]
+fn copy_gets_its_values_from_a_large_set_that_arrives_after_the_write() {
+    let mut wicklow = Wicklow::with_definitions(&QUERIES[..1], &[]);
+    let mut query = wicklow.device.queries[&0].clone();
+    query.is_paged = true;
+    wicklow.device.subscribe(0, query);
+    wicklow.put_job(1, json!({"site_id": 2}));
+    let [parent_id, job_id, task_id] = [1, 2, 3].map(format_uuid);
+    let arguments =
+        json!({"parent_job_id": parent_id, "job_id": job_id, "task_id": task_id, "priority": 3});
+    wicklow.mutate("create_follow_up_job", arguments);
+    wicklow.synchronize();
+    assert_eq!(wicklow.get_column("all_jobs", "site_id"), json!([2, 2]));
+}

@@ -179,6 +179,13 @@ test_scripts! {
     undo_after_a_checkpoint_keeps_a_written_row_beyond_the_limit,
     #[should_panic(expected = "rule: Undo")]
     undo_after_a_checkpoint_keeps_the_row_of_an_earlier_write,
+    undo_keeps_the_left_join_of_an_earlier_write,
+    undo_keeps_the_left_join_of_a_written_partner,
+    undo_cuts_a_proven_row_that_its_write_had_moved_up,
+    undo_cuts_a_witnessed_row_that_its_write_had_moved_up,
+    undo_cuts_an_accepted_row_that_its_write_had_moved_up,
+    undo_cuts_an_inserted_row_that_its_write_had_moved_up,
+    undo_cuts_a_written_row_that_its_write_had_moved_up,
     undo_restores_a_deleted_retained_row,
     undo_restores_a_retained_row_after_a_crash,
     undo_restores_a_retained_row_of_a_closed_query,

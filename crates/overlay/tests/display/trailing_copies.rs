@@ -174,7 +174,6 @@ fn open_list_keeps_the_row_of_an_accepted_witness_beside_a_rejected_write() {
 }
 
 #[test]
-#[should_panic(expected = "site 1 has left")]
 fn reopened_list_keeps_the_row_of_an_accepted_witness_beside_a_rejected_write() {
     assert_eq!(list_sites_after_rejection(true), json!([1]), "site 1 has left");
 }

@@ -18,8 +18,7 @@ pub(super) struct Fork {
     has_other_step: bool,
 }
 
-/// Whether both have the same rows, in the same order. The rows that a write loads from a large set stay loaded,
-/// and can confirm a predicted value.
+/// Whether both have the same rows, in the same order.
 fn have_equal_rows(left: &QueryResult, right: &QueryResult) -> bool {
     let list_rows = |result: &QueryResult| {
         Vec::from_iter(
@@ -89,6 +88,9 @@ impl History {
             false => None,
         };
         let Some(mut fork) = self.fork.take_if(|fork| fork.write_count == 0) else { return Ok(()) };
+        // The rows that a write loads from a large set stay loaded, and can decide what the device could not.
+        // The result must then be that of a device which has loaded them without a write.
+        let mut informed = self.device.fork_with_rows(fork.device.written_rows.clone());
         let open = self.device.queries.iter().filter(|(_, query)| query.is_open);
         for id in Vec::<QueryId>::from_iter(open.map(|(&id, _)| id)) {
             let Some((result, other)) = self.device.get_result(id).zip(fork.device.get_result(id))
@@ -98,7 +100,10 @@ impl History {
             let is_exact = !fork.has_other_step || self.requires_exact_undo;
             let is_list = matches!(self.device.queries[&id].plan.output, Output::Rows { .. });
             if is_list && !have_equal_values(&result, &other)
-                || is_exact && !have_equal_rows(&result, &other)
+                || is_exact
+                    && !have_equal_rows(&result, &other)
+                    && !(informed.as_mut().and_then(|device| device.get_result(id)))
+                        .is_some_and(|expected| have_equal_rows(&expected, &other))
             {
                 let name = &self.device.queries[&id].plan.name;
                 let [result, other] = [result, other].map(|item| format_result(&item));
