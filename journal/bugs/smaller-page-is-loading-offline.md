@@ -6,7 +6,7 @@
 
 **Cause.** A page read only the smallest part that covers its count.
 
-**Fix.** Without a connection, a page whose part is unknown reads the next larger one that is open or stored.
+**Fix.** A page whose part is unknown reads the next larger one that is open or stored.
 
 **Cost.** That subscription keeps the larger part until it is closed.
 

@@ -8,8 +8,8 @@ use crate::{Error, JsonObject};
 
 impl Queries {
     /// The inputs of `definition`. If its parts are open or stored with arguments that differ only
-    /// in values that no part reads, such as the LIMIT, they have those arguments. Without a connection, a
-    /// part with more rows stands in for one that the device lacks.
+    /// in values that no part reads, such as the LIMIT, they have those arguments. A part with more rows
+    /// stands in for one that the device lacks. So no smaller part arises beside it, to which a page could move back.
     pub(super) fn list_shared_inputs(
         &self,
         definition: &Definition,
@@ -46,11 +46,9 @@ impl Queries {
                 .then_some(others)
         };
         let names = plan.parts[index].queries.iter().map(|(name, _)| name);
-        let shared = (names.skip_while(|name| **name != part.name))
-            .take_while(|name| **name == part.name || self.connection.is_none())
-            .find_map(|name| {
-                self.list_known_keys(name).iter().find_map(|key| find_inputs(name, key))
-            });
+        let shared = (names.skip_while(|name| **name != part.name)).find_map(|name| {
+            self.list_known_keys(name).iter().find_map(|key| find_inputs(name, key))
+        });
         Ok(shared.unwrap_or(inputs))
     }
 }
