@@ -118,6 +118,7 @@ export class Client {
     this.state = {
       storeId: '',
       confirmations: [],
+      verdictVersion: '',
       settings: this.settings,
       status: {
         connection: 'connecting',
@@ -353,10 +354,7 @@ export class Client {
     mutationId: number,
     { signal }: { signal?: AbortSignal } = {},
   ): Promise<Verdict> {
-    const getProgress = () => {
-      const { lastMutationId, pendingWriteCount } = this.status;
-      return `${lastMutationId - pendingWriteCount} ${this.lifetime.signal.aborted}`;
-    };
+    const getProgress = () => `${this.state.verdictVersion} ${this.lifetime.signal.aborted}`;
     for (;;) {
       signal?.throwIfAborted();
       const progress = getProgress();
@@ -717,7 +715,7 @@ export class Client {
 
   private updateState(state: Partial<SharedState>): void {
     this.state = { ...this.state, ...state };
-    if (state.status ?? state.rejections) this.publishStatus();
+    if (state.status ?? state.rejections ?? state.verdictVersion) this.publishStatus();
   }
 
   private publishStatus(): void {

@@ -5,7 +5,7 @@ import type { ErrorFields } from './errors.js';
 import type { AttachmentStatus, QueryState, Rejection, StoreStatus, Verdict } from './state.js';
 
 /** Tabs share a store only if this number and their catalogs are equal. */
-export const MESSAGE_VERSION = 4;
+export const MESSAGE_VERSION = 5;
 
 export type Conversion = 'bigint' | 'float' | 'bytes' | 'json' | 'none';
 export type EncodedColumn = readonly [name: string, conversion: Conversion];
@@ -127,6 +127,8 @@ export interface SharedState {
   /** Names the state of the device that a tab has been shown. Each of its writes hands it back. */
   readonly basis?: string | undefined;
   readonly confirmations: Confirmations;
+  /** Changes with the owner, and whenever a write that `get_verdict` has called pending gets its verdict. */
+  readonly verdictVersion: string;
   readonly settings: Settings;
   readonly status: StoreStatus;
   readonly rejections: readonly Rejection[];

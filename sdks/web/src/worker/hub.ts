@@ -74,8 +74,8 @@ type Line =
   | { event: 'attachment'; attachment: DeviceAttachment }
   | { event: 'notification'; change: ResultChange }
   | { event: 'replay'; mutation_count: number }
-  | { event: 'rejection_withdrawn'; mutation_id: number }
-  | { event: 'connection' | 'download' | 'blocked' | 'verdict' }
+  | { event: 'rejection_withdrawn' | 'verdict'; mutation_id: number }
+  | { event: 'connection' | 'download' | 'blocked' }
   | {
       event: 'rejection';
       mutation_id: number;
@@ -120,6 +120,7 @@ export class Hub {
   private lastMutationId: number;
   /** The writes whose sync has failed. The next worker may recover one, unless a later write is saved. */
   private readonly unsyncedRequestKeys = new Set<string>();
+  private verdictCount = 0;
   private outputs: Output[] = [];
   private state: SharedState;
   private changedState: Partial<SharedState> = {};
@@ -143,6 +144,7 @@ export class Hub {
     this.state = {
       storeId: device.getStoreId(),
       confirmations: [],
+      verdictVersion: options.ownerId,
       settings: { ...options.settings, token },
       status: convertStatus(status, 0),
       rejections: [],
@@ -351,6 +353,8 @@ export class Hub {
         this.outputs.push({ changes: [line.change] });
       } else if (line.event === 'replay') {
         this.updateStatus(line.mutation_count);
+      } else if (line.event === 'verdict') {
+        this.updateState({ verdictVersion: `${this.options.ownerId} ${++this.verdictCount}` });
       } else if (line.event === 'rejection_withdrawn') {
         this.updateState({ rejections: this.getOtherRejections(line.mutation_id) });
       } else if (line.event === 'rejection') {
