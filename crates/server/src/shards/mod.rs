@@ -74,8 +74,8 @@ struct KeyState {
 struct Shard {
     connection: ControlConnection,
     is_own: bool,
-    /// Its URL precedes the own shard's in the configuration.
-    is_earlier: bool,
+    /// That of its URL in `shard_database_urls`.
+    index: Option<usize>,
     state: ArcSwap<ShardState>,
     /// The first attempt to read `state` has ended.
     is_polled: AtomicBool,
@@ -91,7 +91,7 @@ impl Shard {
         Self {
             connection,
             is_own: false,
-            is_earlier: false,
+            index: None,
             state: ArcSwap::default(),
             is_polled: false.into(),
             is_reachable: false.into(),
@@ -152,12 +152,11 @@ pub(crate) struct Shards {
 impl Shards {
     /// A URL in `urls` may lead to the own shard, at the cost of one more statement per takeover.
     pub fn new(own_url: &str, urls: &[String]) -> Self {
-        let own_index = urls.iter().position(|url| url == own_url).unwrap_or(0);
+        let own_index = urls.iter().position(|url| url == own_url);
         let others = urls.iter().enumerate().filter(|(_, url)| *url != own_url);
-        let others =
-            others.map(|(index, url)| Shard { is_earlier: index < own_index, ..Shard::new(url) });
+        let others = others.map(|(index, url)| Shard { index: Some(index), ..Shard::new(url) });
         Self {
-            own: Shard { is_own: true, ..Shard::new(own_url) },
+            own: Shard { is_own: true, index: own_index, ..Shard::new(own_url) },
             others: others.collect(),
             takeovers: Mutex::default(),
             takeovers_epoch: None.into(),
@@ -257,12 +256,20 @@ impl Shards {
         Ok(())
     }
 
+    /// The index of the own shard in `shard_database_urls`, whose entry may be another text than the own URL.
+    /// While it is unknown, every other shard counts as earlier.
+    fn find_own_index(&self, state: &ShardState) -> Option<usize> {
+        let is_own = |shard: &&Shard| shard.state.load().database_id == state.database_id;
+        self.own.index.or_else(|| self.others.iter().rfind(is_own)?.index)
+    }
+
     pub fn is_own_key(&self, key: &str) -> bool {
         let state = self.own.state.load();
         let Some(entry) = state.keys.get(key) else { return false };
+        let own_index = self.find_own_index(&state);
         // A copy of a shard lists its keys with the same generations, and is added after it.
         let is_original = |other: &Shard| {
-            other.is_earlier
+            (own_index.is_none() || other.index < own_index)
                 && other
                     .state
                     .load()
