@@ -105,13 +105,14 @@ pub(crate) fn compile_mutation<'a>(
             declared.map(|declared| declared.1),
             text.get_line(0),
         )?;
-        let (row_count, listed_keys) = match declared {
-            _ if let Some((row_count, _)) = elements => (row_count, Vec::new()),
-            Some(&(_, DeclaredRows::Count(row_count))) => (row_count, Vec::new()),
-            Some(&(line, DeclaredRows::All)) => {
+        let (row_count, listed_keys) = match (&elements, declared) {
+            (&Some((row_count, _)), _) | (None, Some(&(_, DeclaredRows::Count(row_count)))) => {
+                (row_count, Vec::new())
+            }
+            (None, Some(&(line, DeclaredRows::All))) => {
                 (Some(RowCount::Any), bound.list_key_parameters(definition, index, line)?)
             }
-            None => (bound.infer_row_count(definition, index)?, Vec::new()),
+            (None, None) => (bound.infer_row_count(definition, index)?, Vec::new()),
         };
         let mut plan = bound.plan(&text.sql, row_count);
         if text.is_row_required

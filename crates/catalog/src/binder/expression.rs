@@ -161,6 +161,14 @@ impl Binder<'_> {
             }
             NodeKind::Exists(select) => self.bind_exists(Vec::new(), select, polarity),
             NodeKind::InSubquery(operands, select) => {
+                if self.is_device_form
+                    && let ([left], Some(array)) = (&operands[..], select.find_unnested_array())
+                {
+                    let [left, array] = [left, array].map(|node| Box::new(node.clone()));
+                    let operator = CompareOperator::Equal;
+                    let kind = NodeKind::CompareArray { operator, is_all: false, left, array };
+                    return self.bind_kind(&kind, polarity, line);
+                }
                 let operands = self.bind_list(operands)?;
                 self.bind_exists(operands, select, polarity)
             }

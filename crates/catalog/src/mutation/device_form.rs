@@ -1,6 +1,6 @@
 //! Compiles each statement a second time, for the values that a device predicts.
 
-use muster_plan::{MutationPlan, RowCount, Statement};
+use muster_plan::{Action, MutationPlan, RowCount, Statement};
 
 use super::{bind_statement, conflict};
 use crate::binder::{Binder, Mode};
@@ -31,6 +31,14 @@ pub(super) fn add_device_forms(
             None => planned.row_count,
         };
         let mut form = bound.plan("", row_count);
+        // If each named row is changed or the write is rejected, the other conditions are a guard, which a device ignores.
+        if (row_count != Some(RowCount::Any) || !planned.listed_keys.is_empty())
+            && matches!(form.action, Action::Update | Action::Delete)
+            && let Some(filter) = &mut form.filter
+            && let Some(indexes) = bound.find_key_conjuncts(&planned.listed_keys)
+        {
+            *filter = indexes.into_iter().map(|index| filter[index].clone()).collect();
+        }
         if let syntax::Statement::Insert { target, conflict: Some(clause), .. } = statement {
             conflict::plan_conflict(
                 &mut bound,

@@ -250,6 +250,39 @@ impl BoundStatement<'_> {
         (!has_key || row_count == Some(RowCount::Any)).then_some(conjuncts)
     }
 
+    /// The indexes of the conjuncts that name the target's rows by a unique key. One of its columns may be
+    /// compared with the parameters `listed_keys`.
+    pub fn find_key_conjuncts(&self, listed_keys: &[usize]) -> Option<Vec<usize>> {
+        let is_listed =
+            |expr: &Expr| matches!(expr, Expr::Parameter(index) if listed_keys.contains(index));
+        let find_column = |conjunct: &Expr| {
+            let columns = BTreeSet::from_iter(
+                collect_columns(conjunct).into_iter().map(|item| (item.source, item.column)),
+            );
+            let &(TARGET, column) = columns.first().filter(|_| columns.len() == 1)? else {
+                return None;
+            };
+            let equality =
+                get_column_equality(conjunct, TARGET).filter(|(_, value)| !reads_rows(value));
+            (!contains_unknown(conjunct) && (equality.is_some() || conjunct.contains(is_listed)))
+                .then_some(column)
+        };
+        let conjuncts = self.block.conjuncts.iter().enumerate();
+        let mut named =
+            Vec::from_iter(conjuncts.filter_map(|(index, item)| Some((index, find_column(item)?))));
+        let is_key = |named: &[(usize, usize)]| {
+            let table = self.binder.relations[TARGET].table;
+            table.has_unique_key_within(&Vec::from_iter(named.iter().map(|item| item.1)))
+        };
+        for index in (0..named.len()).rev() {
+            let others = [&named[..index], &named[index + 1..]].concat();
+            if !self.block.conjuncts[named[index].0].contains(is_listed) && is_key(&others) {
+                named = others;
+            }
+        }
+        is_key(&named).then(|| named.iter().map(|item| item.0).collect())
+    }
+
     /// Returns `None` if `prediction` reads a column that `target` lacks. Adding one would change
     /// the definition's id.
     fn plan_prediction(&self, prediction: &Expr, target: &Table) -> Option<Expr> {

@@ -162,6 +162,18 @@ pub(crate) struct Select {
 }
 
 impl Select {
+    /// The argument of a plain `SELECT unnest(array)`.
+    pub fn find_unnested_array(&self) -> Option<&Node> {
+        let [Node { kind: NodeKind::Call(name, arrays), .. }] = self.list_values()[..] else {
+            return None;
+        };
+        let is_plain = self.from.is_empty()
+            && self.condition.is_none()
+            && self.limit.is_none()
+            && !self.has_late_clause();
+        arrays.first().filter(|_| is_plain && name == "unnest" && arrays.len() == 1)
+    }
+
     /// Whether a clause after WHERE can group the rows. An aggregate in ORDER BY does, and such a
     /// SELECT has a row even if its WHERE matches none.
     pub fn may_group(&self) -> bool {
