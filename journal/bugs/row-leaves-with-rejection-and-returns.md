@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint waited at most 2 s for verdicts that could bring a row back.
 
-**Fix.** The rejection of an update waits without a deadline for the writes to its row that are pending by then. Waiting only if the update may have admitted the row missed the filters of derived queries. It is still open if one of those is blocked, is pushed only after the rejection is stored, or writes another row. Waiting for a blocked write would keep every list `stale`, with its reassigned rows, for hours. A rollback for each query alone would have to delay the report too, and was not built. Nor was keeping only the row: it would show the rejected claim for as long as the edit is blocked, against the rule for rollbacks.
+**Fix.** The rejection of an update waits [up to 20 s](rejection-held-lists-for-whole-backlog.md) for the writes to its row that are pending by then. Waiting only if the update may have admitted the row missed the filters of derived queries. It is still open if one of those is blocked, is pushed only after the rejection is stored, or writes another row. Waiting for a blocked write would keep every list `stale`, with its reassigned rows, for hours. A rollback for each query alone would have to delay the report too, and was not built. Nor was keeping only the row: it would show the rejected claim for as long as the edit is blocked, against the rule for rollbacks.
 
 **Cost.** All lists are `stale` during such a wait.
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use muster_plan::{QueryPlan, Reexecution, RowOrigin, Value};
 
 use crate::conversion::convert_state;
@@ -91,9 +91,11 @@ impl ReexecutedResult {
             .zip(&self.origin_tables);
         let range = log.get_range(watermark);
         let origins = origins.filter(|(_, table)| is_written(&table.id));
-        let origins = Vec::from_iter(
-            origins.map(|(origin, table)| WrittenOrigin::new(origin, table, log, &range)),
-        );
+        let origins = Vec::from_iter(origins.map(|(origin, table)| WrittenOrigin {
+            origin,
+            table,
+            searches: Searches::new(table.id, log, &range),
+        }));
         let rows = match origins.is_empty() {
             true => confirmed.rows.clone(),
             false => confirmed
@@ -108,52 +110,73 @@ impl ReexecutedResult {
     }
 }
 
+/// The mutations that find rows of a table by a condition. When they were made, the rows of a
+/// re-executed result were not among those that they searched.
+#[derive(Default)]
+struct Searches<'a> {
+    /// By a column number and a value that the condition requires in it.
+    by_value: HashMap<usize, HashMap<Key, Vec<&'a LoggedMutation>>>,
+    unindexed: Vec<&'a LoggedMutation>,
+}
+
+impl<'a> Searches<'a> {
+    fn new(table: TableId, log: &'a Log, range: &'a LogRange) -> Self {
+        let mut searches = Self::default();
+        let mutations = log.list_unpredicted_mutations(range).into_iter();
+        for mutation in mutations.filter(|mutation| mutation.id <= log.get_last_id()) {
+            for lookup in mutation.iter_lookups(table) {
+                let Some((column, values)) = lookup else {
+                    searches.unindexed.push(mutation);
+                    continue;
+                };
+                let index = searches.by_value.entry(column).or_default();
+                for value in &values {
+                    index.entry(encode_key([value])).or_default().push(mutation);
+                }
+            }
+        }
+        searches
+    }
+
+    /// Those that may find the row whose value in each column number `find_value` returns.
+    fn iter_candidates<'b>(
+        &self,
+        find_value: impl Fn(usize) -> Option<&'b Value>,
+    ) -> impl Iterator<Item = (MutationId, &'a LoggedMutation)> {
+        let indexed = (self.by_value.iter())
+            .filter_map(move |(&column, index)| index.get(&encode_key([find_value(column)?])));
+        indexed.flatten().chain(&self.unindexed).map(|&mutation| (mutation.id, mutation))
+    }
+}
+
 /// An origin whose table has pending writes.
 struct WrittenOrigin<'a> {
     origin: &'a RowOrigin,
     table: &'a BoundTable,
-    /// The mutations that find rows of the table by a condition, each with its keys if it lists them. When they
-    /// were made, the rows of a re-executed result were not among those that they searched.
-    searches: Vec<(&'a LoggedMutation, Option<HashSet<Key>>)>,
+    searches: Searches<'a>,
 }
 
 impl<'a> WrittenOrigin<'a> {
-    fn new(
-        origin: &'a RowOrigin,
-        table: &'a BoundTable,
+    /// The state of the row that the result row `confirmed` has, unless no mutation of `range` writes it.
+    fn replay_row(
+        &self,
+        confirmed: &[Value],
         log: &'a Log,
         range: &'a LogRange,
-    ) -> Self {
-        let create_search = |mutation: &'a LoggedMutation| {
-            mutation.iter_lookups(table.id).next().map(drop)?;
-            let keys = mutation.iter_lookups(table.id).map(|lookup| {
-                let (_, values) = lookup.filter(|(column, _)| table.key == [*column])?;
-                Some(Vec::from_iter(values.iter().map(|value| encode_key([value]))))
-            });
-            let keys: Option<Vec<_>> = keys.collect();
-            Some((mutation, keys.map(|keys| keys.into_iter().flatten().collect())))
-        };
-        let mut mutations = log.list_unpredicted_mutations(range);
-        mutations.retain(|mutation| mutation.id <= log.get_last_id());
-        Self { origin, table, searches: mutations.into_iter().filter_map(create_search).collect() }
-    }
-
-    /// The state of the row that the result row `confirmed` has, unless no mutation of `range` writes it.
-    fn replay_row(&self, confirmed: &[Value], log: &Log, range: &LogRange) -> Option<RowState> {
-        let Self { origin, table, .. } = self;
+    ) -> Option<RowState> {
+        let Self { origin, table, searches } = self;
         let key = origin.table.key.iter().map(|&key| &confirmed[origin.result_columns[key]]);
         let id = RowId { table: table.id, key: encode_lookup_key(key)? };
-        let searches = (self.searches.iter())
-            .filter(|(_, keys)| keys.as_ref().is_none_or(|keys| keys.contains(&id.key)));
-        let mut mutations =
-            BTreeMap::from_iter(searches.map(|&(mutation, _)| (mutation.id, mutation)));
+        let mut mutations = BTreeMap::from_iter(searches.iter_candidates(|column| {
+            Some(&confirmed[origin.result_columns[table.find_plan_column(column)?]])
+        }));
         if mutations.is_empty() && !log.is_written(&id, range) {
             return None;
         }
         let mut image = Image::new(Presence::Present);
         self.iter_columns()
             .for_each(|(column, index)| image.set_value(column, confirmed[index].clone()));
-        if mutations.is_empty() {
+        if searches.by_value.is_empty() && mutations.is_empty() {
             return Some(log.replay_row(&id, Some(image), range));
         }
         let write_ids = log.get_write_ids(&id, range.watermark).iter();
@@ -162,12 +185,23 @@ impl<'a> WrittenOrigin<'a> {
             mutations.insert(write_id, mutation);
         }
         let mut state = RowState::new(image);
-        for mutation in mutations.into_values() {
+        while let Some((last_id, mutation)) = mutations.pop_first() {
             if mutation.changes_row(&id) {
                 state.apply_mutation(&id, mutation);
             } else if let Some(resolved) = mutation.resolve_on_row(&id, state.clone().into_image(0))
             {
                 state.apply_mutation(&id, &resolved);
+            } else {
+                continue;
+            }
+            // A later condition can find the row by a value that this mutation has assigned.
+            let is_assigned = |&column: &usize| state.get_write_id(column) == last_id;
+            let find_value = |column| {
+                Some(column).filter(is_assigned).map(|column| state.get_value(column, Phase::After))
+            };
+            if searches.by_value.keys().any(is_assigned) {
+                mutations
+                    .extend(searches.iter_candidates(find_value).filter(|&(id, _)| id > last_id));
             }
         }
         state.is_written.then_some(state)
@@ -180,12 +214,12 @@ impl<'a> WrittenOrigin<'a> {
 }
 
 /// Returns `None` if a write has deleted a row without which the result lacks `row`.
-fn patch_row(
+fn patch_row<'a>(
     plan: &QueryPlan,
     row: &Arc<Row>,
-    origins: &[WrittenOrigin],
-    log: &Log,
-    range: &LogRange,
+    origins: &[WrittenOrigin<'a>],
+    log: &'a Log,
+    range: &'a LogRange,
 ) -> Option<Arc<Row>> {
     let confirmed = row.read_fields();
     let (mut fields, mut exact_columns) = (None::<Vec<Value>>, Vec::new());

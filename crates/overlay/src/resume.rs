@@ -63,11 +63,11 @@ impl DerivedResult {
     ) -> Self {
         // The replay has only the written rows of a large set, so it cannot tell which are beyond the LIMIT.
         let is_partial = overlay.get_members(parent_id).is_some_and(|members| members.is_partial);
-        let overflow = is_partial.then(|| self.list_stored_overflow(&overlay.log));
-        match self.encode_rows_at(overlay, parent_id, shown) {
-            Some(rows) => Self::new(self.query, &rows).with_overflow(overflow.unwrap_or_default()),
-            None => self,
-        }
+        let stored = is_partial.then(|| self.copy_stored_rows(&overlay.log));
+        let Some(rows) = self.encode_rows_at(overlay, parent_id, shown) else { return self };
+        let mut result = Self::new(self.query, &rows);
+        stored.into_iter().for_each(|stored| result.adopt_ranks(stored));
+        result
     }
 
     /// Returns `None` if no later write can change the values of a row of the parent.

@@ -27,6 +27,9 @@ const AWAITED_WRITE_COUNT_MIN: u64 = 16;
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Later checkpoints extend that wait up to this total, within which a list stays `current`.
 const VERDICT_TIMEOUT_MAX: Duration = Duration::from_secs(2);
+/// How long a rejection waits for the verdict on a later write to its row. Every list is `stale`
+/// meanwhile, and must still be confirmed within 30 s.
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The merge of the checkpoints that are received but not stored. Their changes are staged in the
 /// subscriptions.
@@ -195,7 +198,10 @@ impl Queries {
             return;
         };
         let id = staged.dependent_id.min(log.get_last_pushable_id());
-        if id > staged.watermark && log.get_blocked_write().is_none() {
+        if id > staged.watermark
+            && log.get_blocked_write().is_none()
+            && self.now.monotonic < staged.received_at + ROLLBACK_TIMEOUT
+        {
             staged.awaited_verdict = Some((id, self.now.monotonic + VERDICT_TIMEOUT));
         }
     }

@@ -39,6 +39,8 @@ pub struct DerivedResult {
     window: Option<Window>,
     /// What the first result starts from.
     stored_rows: StoredRows,
+    /// The keys of `stored_rows.retained` that the LIMIT may have cut from the last result.
+    unranked_keys: HashSet<Vec<u8>>,
     revisions: StoredRevisions,
     is_history_changed: bool,
     last: Option<Evaluation>,
@@ -56,8 +58,8 @@ struct Evaluation {
 }
 
 /// The part of a result that depends on earlier results, in the form that the store keeps.
-#[derive(Default, Serialize, Deserialize)]
-struct StoredRows {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct StoredRows {
     rejected_id: MutationId,
     /// The key of each retained row, with the last mutation that wrote it and `Entry::was_member`.
     retained: BTreeMap<Vec<u8>, (MutationId, bool)>,
@@ -92,6 +94,7 @@ impl DerivedResult {
             groups: Groups::default(),
             window,
             stored_rows,
+            unranked_keys: HashSet::default(),
             revisions: postcard::from_bytes(rest).unwrap_or_default(),
             is_history_changed: true,
             last: None,
@@ -153,7 +156,7 @@ impl DerivedResult {
                     .map_or(self.stored_rows.rejected_id, |last| last.rejected_id),
             };
             let previous = self.find_previous(&key, parent_row.as_deref(), &parent_rows);
-            let was_shown = previous.was_shown;
+            let was_shown = previous.was_shown && !self.unranked_keys.contains(&key[..]);
             let entry = parent_row.and_then(|row| decider.decide_row(&row, previous));
             let is_released = previous.entry.is_some_and(|entry| entry.is_retained)
                 && entry.as_ref().is_none_or(|entry| !entry.is_retained);
@@ -168,7 +171,7 @@ impl DerivedResult {
             }
             self.replace_entry(key, was_shown, entry);
         }
-        self.stored_rows = StoredRows::default();
+        (self.stored_rows, self.unranked_keys) = Default::default();
 
         let mut result = self.compute_rows(&parent, &parent_rows, has_advanced);
         if let Some((id, former_overflow)) = former_overflow {
@@ -207,15 +210,18 @@ impl DerivedResult {
         self.window.iter().flat_map(Window::iter_overflow).map(|key| key.to_vec()).collect()
     }
 
-    /// The keys that the first result shows beyond the LIMIT.
-    pub(crate) fn list_stored_overflow(&mut self, log: &Log) -> Overflow {
+    /// What the first result starts from.
+    pub(crate) fn copy_stored_rows(&mut self, log: &Log) -> StoredRows {
         self.restore_revisions(log);
-        self.stored_rows.overflow.clone()
+        self.stored_rows.clone()
     }
 
-    pub(crate) fn with_overflow(mut self, overflow: Overflow) -> Self {
-        self.stored_rows.overflow.extend(overflow);
-        self
+    /// Makes only the rows of `stored` count as shown for the LIMIT.
+    pub(crate) fn adopt_ranks(&mut self, stored: StoredRows) {
+        let keys = self.stored_rows.retained.keys();
+        self.unranked_keys =
+            keys.filter(|key| !stored.retained.contains_key(*key)).cloned().collect();
+        self.stored_rows.overflow = stored.overflow;
     }
 
     /// An error that PostgreSQL would raise in place of the last result.

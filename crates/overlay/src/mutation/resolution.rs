@@ -208,9 +208,11 @@ impl BoundStatement {
     pub fn find_lookup(&self, parameters: &[Value]) -> Option<(usize, Vec<Value>)> {
         let is_claim =
             |expr: &Expr| matches!(expr, Expr::Parameter(index) if self.claims.contains(index));
-        let (column, value, is_list) = self.iter_equalities().min_by_key(|(_, value, _)| {
-            (value.contains(is_claim), matches!(value, Expr::Literal(..)))
-        })?;
+        let (column, value, is_list) =
+            self.iter_equalities().min_by_key(|(column, value, _)| {
+                let is_key = self.plan.rows[0].table.key.contains(&column.column);
+                (value.contains(is_claim), matches!(value, Expr::Literal(..)), !is_key)
+            })?;
         let scope = StatementScope { target: &[], rows: &[], parameters };
         let values = match evaluate_or_unknown(value, &scope) {
             Value::Array(values) if is_list => values.to_vec(),

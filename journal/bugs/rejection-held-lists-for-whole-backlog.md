@@ -1,0 +1,13 @@
+# A rejection held every list for a whole backlog
+
+**Found by** an independent test, by a model.
+
+**How it showed.** The first write of a backlog was rejected, and the last one edited the same row. At 200 kbit/s every list stayed `stale` for over 45 s, with its reassigned rows.
+
+**Cause.** [The wait for that row's later verdict](row-leaves-with-rejection-and-returns.md) had no deadline.
+
+**Fix.** It ends after 20 s.
+
+**Cost.** After that time, a row that only the rejected write had admitted can leave and return. That needs another cause of its membership, whereas the stall was certain.
+
+**Test.** `a_rejection_that_waits_for_a_later_verdict_lets_the_lists_advance_within_30_s`.
