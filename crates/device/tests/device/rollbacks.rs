@@ -195,7 +195,7 @@ fn a_rejected_claim_waits_for_the_late_verdict_on_an_edit_of_its_job() {
 fn a_rejection_that_waits_for_a_later_verdict_lets_the_lists_advance_within_30_s() {
     for_each_source(|source| {
         let mut backend = Backend::start(source, 2, &["my_jobs"]);
-        (0..2).for_each(|_| drop(backend.mutate("edit_job", 1)));
+        (0..2).for_each(|_| backend.mutate("edit_job", 1));
         [1, 2].into_iter().for_each(|job| backend.assign_job(job, OTHER_TECHNICIAN_ID));
         backend.run_mutation(false);
         for _ in 0..25 {
