@@ -49,6 +49,7 @@ const STAGES: [Stage; 4] = [
         &[
             Step { name: "promises", run: promises::run_quick_check },
             Step { name: "fleet", run: || rust::run_suite(rust::FLEET_SUITE) },
+            Step { name: "outside-check", run: reproducers::run_outside_check },
         ],
     ],
     &[
