@@ -145,7 +145,9 @@ impl Attachments {
         let (Err(Error::StoreCorrupt(cause)), Some(store)) = (&result, &mut self.store) else {
             return result;
         };
-        store.reset_cache()?;
+        if store.reset_cache().is_err() {
+            return self.salvage_store().and_then(|()| self.erase_files(expired_id));
+        }
         self.error = Some(format!("the cached attachments were deleted after damage: {cause}"));
         self.drafts.clear();
         self.cancel_downloads();

@@ -186,7 +186,10 @@ impl Attachments {
         let file = self.find_file(hash)?;
         file.inspect(|file| self.record_access(*file));
         if file.is_some_and(|file| file.state != FileState::Partial) {
-            self.renew_lease(hash);
+            // No reader waits for a prefetch, so its file must give way on a full disk.
+            if !is_prefetch {
+                self.renew_lease(hash);
+            }
             return Ok(());
         }
         let earlier = self.downloads.by_hash.get(&hash);

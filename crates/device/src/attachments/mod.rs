@@ -33,6 +33,8 @@ use crate::{Error, MutationId, StorageLimits, Time};
 
 /// The longest delay between two attempts of a transfer that the node or its storage has failed.
 const FAILURE_DELAY_MAX: Duration = Duration::from_secs(30);
+/// A salvage reads the whole database, and can fail again, as on a full disk.
+const SALVAGE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Knows nothing of the link and the queries.
 pub(crate) struct Attachments {
@@ -62,6 +64,8 @@ pub(crate) struct Attachments {
     last_shortage: Option<(Duration, u64)>,
     /// A deleted file still has chunks.
     pub has_garbage: bool,
+    /// The earliest time of the next [`Self::salvage_store`].
+    salvage_at: Duration,
     /// The files whose status may have changed, in order.
     changed_hashes: Vec<AttachmentHash>,
     /// A failure that the device's status reports.
@@ -77,6 +81,20 @@ fn open_reserve(store_path: &Path, size: u64) -> Reserve {
     Reserve::new(append_suffix(store_path, RESERVE_SUFFIX), size)
 }
 
+/// Also returns the damage that the opening has met.
+fn open_store(
+    store_path: &Path,
+    reserved_size: u64,
+    checks_chunks: bool,
+) -> Result<(Option<AttachmentStore>, Option<String>), Error> {
+    let (store, damage) = match AttachmentStore::open_salvaged(store_path, checks_chunks) {
+        Err(error @ Error::StoreCorrupt(_)) => (None, Some(error)),
+        result => result?,
+    };
+    let store = store.map(|store| store.with_reserve(open_reserve(store_path, reserved_size)));
+    Ok((store, damage.map(|error| format!("attachments: {error}"))))
+}
+
 impl Attachments {
     /// A damaged file fails only the operations that need it. `last_id` is the last saved write.
     pub fn open(
@@ -84,13 +102,7 @@ impl Attachments {
         limits: StorageLimits,
         last_id: MutationId,
     ) -> Result<Self, Error> {
-        let (store, damage) = match AttachmentStore::open_salvaged(store_path) {
-            Err(error @ Error::StoreCorrupt(_)) => (None, Some(error)),
-            result => result?,
-        };
-        let error = damage.map(|error| format!("attachments: {error}"));
-        let store =
-            store.map(|store| store.with_reserve(open_reserve(store_path, limits.reserved_size)));
+        let (store, error) = open_store(store_path, limits.reserved_size, false)?;
         if let Some(store) = &store {
             // After a failure they stay until the next opening, and pin too much.
             let _ = store.delete_drafts().and_then(|()| store.delete_uses_after(last_id));
@@ -98,6 +110,7 @@ impl Attachments {
         Ok(Self {
             now: Time::default(),
             has_garbage: store.is_some(),
+            salvage_at: Duration::ZERO,
             may_have_idle_files: false,
             last_shortage: None,
             trim_at: store.as_ref().map(|_| Duration::ZERO),
@@ -115,6 +128,35 @@ impl Attachments {
             changed_hashes: Vec::new(),
             error,
         })
+    }
+
+    /// Replaces the database if an operation has met damage. The cached files are then absent.
+    pub fn salvage_store(&mut self) -> Result<(), Error> {
+        let is_due = !cfg!(target_arch = "wasm32") && self.salvage_at <= self.now.monotonic;
+        let Some(store) = self.store.as_ref().filter(|store| is_due && store.is_damaged.get())
+        else {
+            return Ok(());
+        };
+        self.salvage_at = self.now.monotonic + SALVAGE_INTERVAL;
+        // A failed read can look like damage.
+        match store.check_tables(true) {
+            Err(Error::StoreCorrupt(_)) => {}
+            result => return result.map(|()| store.is_damaged.set(false)),
+        }
+        let states = [FileState::Local, FileState::Due, FileState::Downloaded];
+        let hashes = states.map(|state| store.list_files(state, usize::MAX).unwrap_or_default());
+        self.store = None;
+        match open_store(&self.store_path, self.reserved_size, true) {
+            Ok((store, damage)) => {
+                (self.store, self.error, self.updated_id) = (store, damage, None);
+                self.changed_hashes.extend(hashes.concat());
+                self.drafts.clear();
+                self.cancel_downloads();
+            }
+            // Without its store, the device would push writes without their proofs.
+            Err(error) => return self.get_store().and(Err(error)),
+        }
+        Ok(())
     }
 
     fn get_store(&mut self) -> Result<&AttachmentStore, Error> {

@@ -156,9 +156,9 @@ impl Device {
 
     /// Follows the verdicts, and reports what has changed.
     pub(super) fn publish_attachments(&mut self) {
-        let result = self
-            .attachments
-            .update_uses(&self.writes.queue, self.writes.get_verdicts().verified_id);
+        let (queue, verified_id) = (&self.writes.queue, self.writes.get_verdicts().verified_id);
+        let result =
+            self.attachments.salvage_store().and(self.attachments.update_uses(queue, verified_id));
         if let Some(error) =
             self.attachments.error.take().or(result.err().map(|item| item.to_string()))
         {

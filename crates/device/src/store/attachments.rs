@@ -5,7 +5,7 @@
 
 mod salvage;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -117,6 +117,8 @@ pub(crate) type FileId = i64;
 pub(crate) struct AttachmentStore {
     connection: Connection,
     reserve: RefCell<Option<Reserve>>,
+    /// SQLite has reported damage.
+    pub is_damaged: Cell<bool>,
 }
 
 impl AttachmentStore {
@@ -143,7 +145,7 @@ impl AttachmentStore {
 
     fn prepare(mut connection: Connection) -> Result<Self, Error> {
         Self::prepare_tables(&mut connection)?;
-        Ok(Self { connection, reserve: None.into() })
+        Ok(Self { connection, reserve: None.into(), is_damaged: false.into() })
     }
 
     fn prepare_tables(connection: &mut Connection) -> Result<(), Error> {
@@ -198,8 +200,15 @@ impl AttachmentStore {
         result
     }
 
+    fn record_damage<T>(&self, result: rusqlite::Result<T>) -> Result<T, Error> {
+        let result = result.map_err(Error::from);
+        self.is_damaged
+            .update(|was_damaged| was_damaged || matches!(result, Err(Error::StoreCorrupt(_))));
+        result
+    }
+
     fn execute_statement(&self, sql: &str, values: impl Params) -> Result<usize, Error> {
-        Ok(self.connection.prepare_cached(sql)?.execute(values)?)
+        self.record_damage(self.connection.prepare_cached(sql)?.execute(values))
     }
 
     fn execute(&self, sql: &str, values: impl Params + Copy) -> Result<usize, Error> {
@@ -218,7 +227,7 @@ impl AttachmentStore {
         T: for<'a> TryFrom<&'a rusqlite::Row<'a>, Error = rusqlite::Error>,
     {
         let mut statement = self.connection.prepare_cached(sql)?;
-        Ok(statement.query_map(values, |row| row.try_into())?.collect::<Result<_, _>>()?)
+        self.record_damage(statement.query_map(values, |row| row.try_into())?.collect())
     }
 
     fn query_hashes(&self, sql: &str, values: impl Params) -> Result<Vec<AttachmentHash>, Error> {
@@ -232,7 +241,7 @@ impl AttachmentStore {
     fn run_transaction<T>(&self, run: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
         let transaction = self.connection.unchecked_transaction()?;
         let result = run()?;
-        transaction.commit()?;
+        self.record_damage(transaction.commit())?;
         Ok(result)
     }
 

@@ -28,7 +28,11 @@ fn is_salvaged(state: &str) -> bool {
 
 impl AttachmentStore {
     /// Like [`Self::open_existing`], for the store at `store_path`. It salvages a damaged database, and then also returns the damage.
-    pub fn open_salvaged(store_path: &Path) -> Result<(Option<Self>, Option<Error>), Error> {
+    /// With `checks_chunks`, it reads every page.
+    pub fn open_salvaged(
+        store_path: &Path,
+        checks_chunks: bool,
+    ) -> Result<(Option<Self>, Option<Error>), Error> {
         let open = || Self::open_existing(&append_suffix(store_path, ATTACHMENTS_SUFFIX));
         // A browser has no spare file.
         if cfg!(target_arch = "wasm32") {
@@ -36,8 +40,8 @@ impl AttachmentStore {
         }
         let store = open();
         let check = store.as_ref().map_err(Error::clone);
-        let Err(damage @ Error::StoreCorrupt(_)) =
-            check.and_then(|store| store.iter().try_for_each(Self::check_tables))
+        let Err(damage @ Error::StoreCorrupt(_)) = check
+            .and_then(|store| store.iter().try_for_each(|store| store.check_tables(checks_chunks)))
         else {
             return Ok((store?, None));
         };
@@ -49,8 +53,11 @@ impl AttachmentStore {
         Ok((open()?, Some(damage)))
     }
 
-    /// Reads each page that leads to an unsent file's chunks.
-    fn check_tables(&self) -> Result<(), Error> {
+    /// Reads each page that leads to an unsent file's chunks, or with `checks_chunks` every page.
+    pub fn check_tables(&self, checks_chunks: bool) -> Result<(), Error> {
+        if checks_chunks {
+            return check_integrity(&self.connection, None);
+        }
         check_integrity(&self.connection, Some("files"))?;
         check_integrity(&self.connection, Some("uses"))?;
         match self.list_incomplete_files()?.len() {
@@ -150,6 +157,16 @@ impl AttachmentStore {
     }
 }
 
+/// Whether `file` has a row of `files`, whatever its state.
+fn has_cached_file(file: &RawFile) -> Result<bool, Error> {
+    let mut has_row = false;
+    scan_records::<{ PAGE_SIZE as usize }>(file, |record| {
+        has_row |= matches!(&record.values[..], [Null, _, Integer(_), Text(state), ..] if FileState::parse_name(state).is_ok());
+        Ok(())
+    })?;
+    Ok(has_row)
+}
+
 /// The primary key of a row of `uses`.
 type Use = (MutationId, [u8; 32]);
 
@@ -168,7 +185,8 @@ fn salvage_database(store_path: &Path) -> Result<(), Error> {
         let store = AttachmentStore::create(&append_suffix(store_path, SALVAGE_SUFFIX))?;
         let (ids, lost_uses) = store.run_transaction(|| store.copy_rows(&file))?;
         // A file without any record may have another key, or be another program's.
-        if ids.is_empty() && read_version(&connection, &FORMAT).is_err() {
+        if read_version(&connection, &FORMAT).is_err() && ids.is_empty() && !has_cached_file(&file)?
+        {
             return refuse("it has no file");
         }
         store.copy_chunks(&file, &ids)?;
