@@ -14,6 +14,7 @@ use muster_protocol::{
 use crate::binding::Binding;
 use crate::definition::{Input, bind_composed_parameters};
 use crate::derived::Derived;
+use crate::queries::lost_subscriptions::AnswerState;
 use crate::queries::windows::WindowSize;
 use crate::sets::{Pages, ShownSet, WorkingSet};
 use crate::staged_change::StagedChange;
@@ -141,6 +142,7 @@ pub(crate) struct Subscription {
     /// The keys in the order of the summary that was sent, and then those that it omits.
     pub summary_keys: Option<Vec<Bytes>>,
     pub staged: Option<StagedChange>,
+    pub answer_state: AnswerState,
     /// A checkpoint was stored without this query, so the next ones do not wait for it.
     pub is_overdue: bool,
     /// See [`muster_protocol::LinkPosition`].

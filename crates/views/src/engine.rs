@@ -422,7 +422,7 @@ impl Engine {
         let (Some(state), Some(position)) = (self.sessions.get_mut(&session), *position) else {
             return;
         };
-        let request = state.resolve_digests(registry);
+        let request = state.resolve_digests(now, registry);
         self.outputs.extend(request.map(|message| Output::Send(session, message.into())));
         if !barriers.is_released(state.barrier) {
             return;

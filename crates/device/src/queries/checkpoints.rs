@@ -9,6 +9,7 @@ use muster_protocol::{
 };
 
 use super::Queries;
+use super::lost_subscriptions::AnswerState;
 use crate::error::ReceiveError;
 use crate::query::{Confirmed, Query};
 use crate::sets::ShownSet;
@@ -162,7 +163,7 @@ impl Queries {
     fn stage_update(&mut self, id: QueryId, update: Option<MembershipUpdate>) -> Option<()> {
         let Query { subscription, target, .. } = self.by_id.get_mut(&id)?;
         let subscription = subscription.as_mut()?;
-        subscription.is_overdue = false;
+        (subscription.is_overdue, subscription.answer_state) = (false, AnswerState::Received);
         match update {
             None => subscription.base.map(drop),
             Some(update) => subscription.stage_update(&target.as_ref()?.plan, update, |key| {

@@ -12,6 +12,7 @@ mod disk_space;
 mod erasure;
 mod holds;
 mod keys;
+pub(crate) mod lost_subscriptions;
 mod memberships;
 mod node_clock;
 mod ordinals;

@@ -84,6 +84,7 @@ impl Queries {
         connection.clock.record_reading(device_time, node_time);
         self.has_set_work |= connection.set_inbox.is_waiting();
         self.record_node_time(time_ms);
+        self.start_answer_deadlines(device_time_ms, time_ms);
         self.store_checkpoint_if_ready(log);
     }
 
@@ -119,6 +120,7 @@ impl Queries {
             self.get_query(id).renew_confirmation(time);
         }
         self.save_confirmation_times(UNSAVED_DURATION_MAX);
+        self.restart_lost_subscriptions(&confirmation);
     }
 
     /// Stores the renewed times if one is later than the store's by more than `duration_max`, so that

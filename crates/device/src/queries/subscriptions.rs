@@ -5,6 +5,7 @@ use std::time::Duration;
 use muster_plan::parse_arguments;
 use muster_protocol::{ClientMessage, ErrorCode, SubscriptionId, WireError};
 
+use super::lost_subscriptions::AnswerState;
 use super::{Effect, Queries};
 use crate::binding::Binding;
 use crate::query::{Query, SUMMARY_ENTRY_COUNT_MAX, Subscription, create_query_key};
@@ -14,7 +15,7 @@ use crate::{Error, JsonObject, QUERY_COUNT_MAX, QueryId, Response};
 /// A frame takes no further subscription once their arguments have this many bytes.
 const FRAME_ARGUMENTS_SIZE_MAX: usize = 1 << 20;
 const REFUSAL_BACKOFF_MAX: Duration = Duration::from_secs(2);
-const FAILURE_BACKOFF_MAX: Duration = Duration::from_secs(15);
+pub(super) const FAILURE_BACKOFF_MAX: Duration = Duration::from_secs(15);
 
 impl Queries {
     pub fn retry_failed_queries(&mut self) {
@@ -295,11 +296,34 @@ impl Queries {
                 summary_keys: None,
                 prepared_set: None,
                 staged: None,
+                answer_state: AnswerState::Awaited,
                 is_overdue: false,
                 link_position: None,
             });
         }
+        #[cfg(debug_assertions)]
+        self.check_subscriptions();
         subscriptions
+    }
+
+    /// The connection has exactly the subscriptions of the queries, and each of those has a use and a target.
+    #[cfg(debug_assertions)]
+    fn check_subscriptions(&self) {
+        let Some(connection) = &self.connection else { return };
+        let mut count = 0;
+        for (id, query) in &self.by_id {
+            let Some(subscription) = &query.subscription else { continue };
+            assert_eq!(connection.query_ids.get(&subscription.id), Some(id));
+            assert!(subscription.id < connection.next_subscription_id);
+            assert!(
+                query.is_used() && query.target.is_some() && !query.is_derived(),
+                "{}",
+                query.name
+            );
+            assert!(subscription.staged.is_none() || subscription.base.is_some(), "{}", query.name);
+            count += 1;
+        }
+        assert_eq!(connection.query_ids.len(), count);
     }
 
     /// Discards what is staged for the query, and ignores the node's further messages about it.

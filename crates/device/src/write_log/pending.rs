@@ -34,6 +34,7 @@ impl WriteLog {
         {
             return Err(Error::NotPending(id));
         }
+        self.upload.window.end_pause();
         self.queue.save_discard(id)
     }
 
@@ -103,6 +104,7 @@ impl WriteLog {
     /// No mutation up to `id` waits any longer.
     pub(super) fn end_wait(&mut self, id: MutationId) {
         if self.blocked_write.as_ref().is_some_and(|blocked| blocked.mutation_id <= id) {
+            self.upload.window.end_pause();
             self.set_blocked_write(None);
         }
     }

@@ -9,6 +9,10 @@ use crate::random::Random;
 const PUSH_COUNT_MAX: usize = 32;
 const BYTE_COUNT_MAX: usize = 1 << 20;
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// A write that exceeds a push's time limit again pauses for this multiple of the attempt's duration, so
+/// that it does not occupy a backend most of the time. The maximum leaves the next attempt within 30 s.
+const TIMEOUT_PAUSE_FACTOR: u32 = 2;
+const TIMEOUT_PAUSE_MAX: Duration = Duration::from_secs(20);
 /// A failover or a restore can lose a commit while the connection survives. If no checkpoint reflects
 /// a committed push within this time, its last mutation is pushed again, and the reply shows a loss.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +31,10 @@ pub(crate) struct PushWindow {
     unanswered_sizes: VecDeque<usize>,
     retry_at: Option<Duration>,
     failure_count: u32,
+    /// When the window last began to send again.
+    retried_at: Option<Duration>,
+    /// No retry is earlier.
+    paused_until: Duration,
 }
 
 impl PushWindow {
@@ -37,7 +45,9 @@ impl PushWindow {
                 self.committed_id -= 1;
             }
             self.sent_id = self.committed_id.max(self.confirmed_id);
+            self.retried_at = Some(now);
         }
+        debug_assert!(self.confirmed_id <= self.sent_id && self.committed_id <= self.sent_id);
         let has_capacity = self.unanswered_sizes.len() < PUSH_COUNT_MAX
             && self.unanswered_sizes.iter().sum::<usize>() < BYTE_COUNT_MAX;
         (has_capacity && self.retry_at.is_none()).then_some(self.sent_id + 1)
@@ -46,10 +56,13 @@ impl PushWindow {
     pub fn get_deadline(&self) -> Option<Duration> {
         let confirmation_deadline = (self.committed_id > self.confirmed_id)
             .then(|| self.committed_at + CONFIRMATION_TIMEOUT);
-        self.retry_at.or(confirmation_deadline).filter(|_| self.unanswered_sizes.is_empty())
+        let retry_at = self.retry_at.map(|retry_at| retry_at.max(self.paused_until));
+        retry_at.or(confirmation_deadline).filter(|_| self.unanswered_sizes.is_empty())
     }
 
     pub fn record_push(&mut self, last_id: MutationId, size: usize) {
+        debug_assert!(last_id > self.sent_id && self.retry_at.is_none());
+        debug_assert!(self.unanswered_sizes.len() < PUSH_COUNT_MAX);
         self.sent_id = last_id;
         self.unanswered_sizes.push_back(size);
     }
@@ -105,6 +118,19 @@ impl PushWindow {
             return false;
         }
         true
+    }
+
+    /// Precedes [`Self::record_failure`] if the database has cancelled a write, as in its last attempt.
+    pub fn record_repeated_timeout(&mut self, now: Duration) {
+        if let Some(retried_at) = self.retried_at.take() {
+            self.paused_until =
+                now + TIMEOUT_PAUSE_MAX.min((now - retried_at) * TIMEOUT_PAUSE_FACTOR);
+        }
+    }
+
+    /// The write that has timed out is decided or discarded.
+    pub fn end_pause(&mut self) {
+        self.paused_until = Duration::ZERO;
     }
 
     pub fn record_failure(&mut self, retry_after: Duration, random: &mut Random, now: Duration) {

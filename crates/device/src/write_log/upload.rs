@@ -37,6 +37,8 @@ const DISCARDED_VALUE_SIZE_MAX: usize = 4 << 10;
 /// A push above this size can outlast a connection.
 const LARGE_PUSH_SIZE: usize = 2 << 10;
 
+const TIMEOUT_SQLSTATE: &str = "57014";
+
 type ProofSizes = BTreeMap<MutationId, usize>;
 
 #[derive(Default)]
@@ -45,7 +47,7 @@ pub(super) struct Upload {
     stream_range: Range<usize>,
     /// How many of them precede the stream of the last verified mutation.
     earlier_stream_count: usize,
-    window: PushWindow,
+    pub window: PushWindow,
     /// The last mutation of those streams when the connection opened.
     backlog_end_id: MutationId,
     /// The epoch of the last checkpoint.
@@ -314,7 +316,15 @@ impl WriteLog {
             }
             PushReply::Retry(ref error) => error.retry_after_ms,
             PushReply::Waiting(ref wait) => {
+                let timed_out_id = (self.blocked_write.as_ref())
+                    .filter(|blocked| {
+                        blocked.code == TIMEOUT_SQLSTATE && wait.code == TIMEOUT_SQLSTATE
+                    })
+                    .map(|blocked| blocked.mutation_id);
                 if let Some(id) = self.record_wait(wait) {
+                    if timed_out_id == Some(id) {
+                        self.upload.window.record_repeated_timeout(now);
+                    }
                     self.upload.window.record_partial_commit(id - 1, now);
                 }
                 0

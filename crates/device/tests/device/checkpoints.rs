@@ -327,3 +327,50 @@ fn checkpoints_that_arrive_together_are_stored_in_one_step_also_before_a_malform
     assert_eq!(script.get_history("stock"), [[(1, 5)], [(1, 7)]]);
     assert!(script.get_status().last_error.unwrap().contains("malformed"));
 }
+
+/// Runs a node for 20 s that sends confirmations with `behind`. Returns whether the device has subscribed again.
+fn run_confirmations(
+    script: &mut Script,
+    behind: &[SubscriptionId],
+    answers_heartbeats: bool,
+) -> bool {
+    let first_id = script.subscriptions["low_stock"].id;
+    for _ in 0..10 {
+        script.advance_time(SECOND * 2);
+        let time_ms = script.get_time_ms();
+        let read_messages = if answers_heartbeats { script.sent.split_off(0) } else { Vec::new() };
+        for message in read_messages {
+            if let ClientMessage::Heartbeat { time_ms: device_time_ms } = message {
+                script.receive(ServerMessage::ClockReading { device_time_ms, time_ms });
+            }
+        }
+        // Without an answer, the node's clock cannot show that the uplink has stalled either.
+        let time_ms = if answers_heartbeats { time_ms } else { 0 };
+        let behind = behind.to_vec();
+        script.receive(ServerMessage::Confirmation(Confirmation {
+            time_ms,
+            behind,
+            sets: Vec::new(),
+        }));
+    }
+    script.subscriptions["low_stock"].id != first_id
+}
+
+#[test]
+fn a_subscription_that_the_node_lacks_is_repeated_on_the_same_connection() {
+    let mut script = Script::start(&[("stock", &[(1, 5)])]);
+    let (links, stock_id) = (script.links.clone(), script.subscriptions["stock"].id);
+    script.subscribe("low_stock");
+    let id = script.subscriptions["low_stock"].id;
+    assert!(
+        !run_confirmations(&mut script, &[id], true),
+        "the node has it, and waits for its rows"
+    );
+    assert!(!run_confirmations(&mut script, &[], false), "it may still be on its way");
+    assert!(run_confirmations(&mut script, &[], true));
+    let update = script.create_replacement("low_stock", &[(1, 5)]);
+    script.receive_checkpoint(&[0], vec![update], &["stock"]);
+    assert_eq!(script.get_result("low_stock").status, QueryStatus::Current);
+    assert!(!run_confirmations(&mut script, &[], true));
+    assert_eq!((&script.links, script.subscriptions["stock"].id), (&links, stock_id));
+}

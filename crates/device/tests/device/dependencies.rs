@@ -298,3 +298,39 @@ fn device_pushes_only_the_waiting_write_until_it_is_committed() {
         (vec![(3, 2)], None)
     );
 }
+
+/// Returns the seconds until the next push, during which the node only sends heartbeats.
+fn wait_for_push(script: &mut Script, timeout_s: u64) -> u64 {
+    let mut duration_s = 0;
+    while duration_s < timeout_s && script.take_pushes().is_empty() {
+        script.advance_time(SECOND);
+        script.receive(ServerMessage::Heartbeat);
+        duration_s += 1;
+    }
+    duration_s
+}
+
+#[test]
+fn write_that_always_exceeds_the_time_limit_pauses_until_it_is_discarded() {
+    for (code, attempt_s, expected_s) in
+        [("57014", 10, 20..=20), ("57014", 0, 1..=3), ("55P03", 10, 1..=2)]
+    {
+        let mut script = Script::start(&[]);
+        script.take_part(1);
+        script.take_pushes();
+        let wait =
+            Wait { cursor: script.get_cursor(0, 1), code: code.into(), reason: String::new() };
+        let fail_attempt = |script: &mut Script| {
+            assert_eq!(wait_for_push(script, attempt_s), attempt_s);
+            script.receive(ServerMessage::PushReply(PushReply::Waiting(wait.clone())));
+        };
+        fail_attempt(&mut script);
+        assert!(wait_for_push(&mut script, 60) <= 2, "one timeout can be the database's fault");
+        fail_attempt(&mut script);
+        let pause_s = wait_for_push(&mut script, 60);
+        assert!(expected_s.contains(&pause_s), "{code} after {attempt_s} s: {pause_s} s");
+        fail_attempt(&mut script);
+        script.request(Request::DiscardWrite(1)).unwrap();
+        assert!(wait_for_push(&mut script, 60) <= 2);
+    }
+}

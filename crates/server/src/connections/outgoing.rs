@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::claim_history::load_decision_claims;
-use crate::connections::session::Session;
+use crate::connections::session::{Session, lock};
 use crate::connections::transport::{Disconnect, Writer};
 use crate::device_history::insert_commits;
 use crate::effects::load_effects;
@@ -164,6 +164,10 @@ fn build_message(node: &Node, session: &Session, message: PendingMessage) -> Ser
             session.unacknowledged_count.fetch_add(1, Ordering::Relaxed);
             node.metrics.checkpoints.inc();
             node.sign_receipts(session, checkpoint.position.epoch, &mut checkpoint.receipts);
+        }
+        // The engine does not have them, and the device would subscribe again.
+        ServerMessage::Confirmation(confirmation) if session.is_held.load(Ordering::Relaxed) => {
+            confirmation.behind.extend(lock(&session.subscriptions).keys());
         }
         ServerMessage::SetData(piece) => {
             session.unacknowledged_set_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);

@@ -59,7 +59,9 @@ impl EngineSession {
             Confirmation { time_ms: self.convert_to_ms(progress.time), ..Default::default() };
         for subscription in &self.subscriptions {
             let view = registry.get_view(subscription.view);
-            if !view.is_some_and(|view| view.is_ready() && subscription.has_latest(view)) {
+            let is_latest =
+                view.is_some_and(|view| view.is_ready() && subscription.has_latest(view));
+            if !is_latest || !subscription.is_confirmed {
                 confirmation.behind.push(subscription.id);
             } else {
                 confirmation.sets.extend(self.confirm_result(subscription, registry));

@@ -32,6 +32,10 @@ const SMALL_UPDATE_BYTES_MAX: usize = 64 << 10;
 /// (journal/storm-pipeline.md).
 const OVERLAPPED_MUTATION_COUNT_MIN: u64 = 96;
 
+/// Without its summary by then, the device gets the whole list. Each entry adds the time that a link of 4 kbit/s needs.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(15);
+const SUMMARY_TIMEOUT_PER_ENTRY: Duration = Duration::from_millis(10);
+
 pub(crate) struct EngineSession {
     pub verdicts: Verdicts,
     /// Checkpoints follow this barrier, so they have every commit before the connection and before
@@ -56,6 +60,8 @@ pub(crate) struct EngineSession {
     waiting_since: Option<Duration>,
     /// Until when checkpoints and large sets wait for the backlog. The first poll sets it.
     backlog_deadline: Option<Duration>,
+    /// When all requested summaries are overdue.
+    summary_deadline: Option<Duration>,
 }
 
 impl EngineSession {
@@ -74,6 +80,7 @@ impl EngineSession {
             pacer: Pacer::default(),
             waiting_since: None,
             backlog_deadline: None,
+            summary_deadline: None,
         }
     }
 
@@ -84,6 +91,8 @@ impl EngineSession {
         digest: Option<Digest>,
         registry: &mut Registry,
     ) {
+        debug_assert!(self.subscriptions.iter().all(|other| other.id != id));
+        debug_assert!(self.sets.iter().all(|other| other.id != id));
         if registry.get_view(view).is_some_and(|view| view.is_set()) {
             return self.sets.push(SetSubscription::new(id, view, digest));
         }
@@ -181,22 +190,34 @@ impl EngineSession {
     }
 
     /// Compares the device's digests with the views that have become ready, and asks for a summary
-    /// of the memberships that this node does not know.
-    pub fn resolve_digests(&mut self, registry: &mut Registry) -> Option<ServerMessage> {
+    /// of the memberships that this node does not know. The confirmations' timer makes the engine call it again.
+    pub fn resolve_digests(
+        &mut self,
+        now: Duration,
+        registry: &mut Registry,
+    ) -> Option<ServerMessage> {
         let mut ids = Vec::new();
+        let is_overdue = self.summary_deadline.take_if(|deadline| *deadline <= now).is_some();
         for subscription in &mut self.subscriptions {
+            if is_overdue && matches!(subscription.base, Base::SummaryRequested) {
+                subscription.base = Base::Absent;
+            }
             if let Base::Digest(digest) = subscription.base
                 && let Some(version) = registry.publish(subscription.view)
             {
-                subscription.base =
-                    if let Some(base) = registry.resume_version(subscription.view, digest) {
-                        Base::Version(base)
-                    } else if version.is_small() {
-                        Base::Absent
-                    } else {
-                        ids.push(subscription.id);
-                        Base::SummaryRequested
-                    };
+                subscription.base = if let Some(base) =
+                    registry.resume_version(subscription.view, digest)
+                {
+                    Base::Version(base)
+                } else if version.is_small() {
+                    Base::Absent
+                } else {
+                    ids.push(subscription.id);
+                    let start = self.summary_deadline.unwrap_or(now).max(now + SUMMARY_TIMEOUT);
+                    let entry_count = version.entries.len() as u32;
+                    self.summary_deadline = Some(start + SUMMARY_TIMEOUT_PER_ENTRY * entry_count);
+                    Base::SummaryRequested
+                };
             }
         }
         (!ids.is_empty()).then_some(ServerMessage::RequestSummary(ids))
@@ -405,6 +426,8 @@ impl EngineSession {
         for (subscription, version) in self.subscriptions.iter_mut().zip(versions) {
             subscription.is_behind = version.is_none();
             let Some(version) = version else { continue };
+            debug_assert!(!subscription.is_transferring);
+            debug_assert!(!matches!(subscription.base, Base::Digest(_) | Base::SummaryRequested));
             subscription.is_confirmed = true;
             if subscription.has_version(&version) {
                 unchanged.push(subscription.id);

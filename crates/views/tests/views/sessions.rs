@@ -259,3 +259,15 @@ fn a_change_to_many_views_of_one_key_is_paced_like_one_to_a_shared_view() {
     assert_eq!(count_checkpoints(4), 50);
     assert!((7..=12).contains(&count_checkpoints(5)));
 }
+
+#[test]
+fn a_device_that_sends_no_summary_gets_the_whole_list() {
+    let mut script = Script::new(EngineOptions::default());
+    script.sites = (0..1000).map(|id| (id, 1)).collect();
+    assert!(!resume_list(&mut script, 1, Digest::new(true)));
+    script.run_for(20 * SECOND);
+    assert!(script.take_checkpoints().iter().all(|(_, checkpoint)| checkpoint.updates.is_empty()));
+    script.run_for(9 * SECOND);
+    let change = &script.take_checkpoints()[0].1.updates[0].change;
+    assert!(matches!(change, MembershipChange::Replace(entries) if entries.len() == 1000));
+}
