@@ -19,8 +19,9 @@ as soon as its device disconnects: on a bad link, a query of 20 s would never fi
 A limit per owner alone still let two users hold every permit, and a limit per query would have blocked other users of
 that query. So all slow statements but one run to their end, and the last gives way after 5 s if another waits.
 
-**What remains.** While all other permits are held, a statement that needs over 5 s waits until one of their holders
-ends, which takes at most 300 s each. A shorter one waits 5 s for each slow session ahead of it.
+With a fixed turn, a statement that needed over 5 s waited until another permit's holder ended, after up to 300 s. Each turn is therefore twice as long as
+the last, but no longer than that of a waiting owner. Beside three endless statements, one of 8 s ends after 28 s and one of 30 s after 140 s, and a shorter one still waits 5 s for
+each slow session ahead of it (`long_statement_ends_while_endless_ones_hold_every_slow_connection`).
 
 **Cost.** A statement that gives way starts again. Two more connections per node. A view that takes over 15 s to fetch is not prefetched.
 

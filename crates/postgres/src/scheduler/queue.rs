@@ -18,7 +18,8 @@ const CHARGE_FACTOR: u32 = 4;
 const DEBT_MAX: Duration = Duration::from_secs(2);
 /// How long a statement gives way to those that update a connected device's results.
 const BACKGROUND_DELAY: Duration = Duration::from_secs(1);
-/// The time slice of the newest slow statement while another owner waits.
+/// The first time slice of the newest slow statement while another owner waits. Each further one is
+/// twice as long, unless that owner's is shorter.
 const SLOW_TIME_SLICE: Duration = Duration::from_secs(5);
 /// The first time slice of the only slow statement. Each further one is twice as long, so that it can end.
 const FIRST_EXCLUSIVE_TIME_SLICE: Duration = Duration::from_secs(1);
@@ -57,7 +58,7 @@ struct RunningStatement {
 
 struct Account {
     paid_at: Instant,
-    /// The duration of the owner's last slow statement, if that had to give way.
+    /// The longest run of the owner's slow statements that have given way since one has ended.
     preempted_duration: Duration,
 }
 
@@ -124,7 +125,8 @@ impl Queue {
             let paid_at = account.paid_at.max(started_at) + duration * CHARGE_FACTOR;
             account.paid_at = paid_at.min(now + DEBT_MAX);
             if share == Share::Slow {
-                account.preempted_duration = if is_preempted { duration } else { Duration::ZERO };
+                let longest = account.preempted_duration.max(duration);
+                account.preempted_duration = if is_preempted { longest } else { Duration::ZERO };
             }
         }
         self.admit_statements(now);
@@ -144,13 +146,11 @@ impl Queue {
     pub fn is_time_slice_over(&self, id: StatementId, now: Instant) -> bool {
         let newest = self.iter_running(Share::Slow).last().filter(|candidate| candidate.id == id);
         let Some(RunningStatement { owner, started_at, .. }) = newest else { return false };
-        let account = owner.as_ref().and_then(|owner| self.accounts.get(owner));
-        let last_time_slice = account.map_or(Duration::ZERO, |account| account.preempted_duration);
-        let time_slice = match self.count_running(Share::Slow) {
-            1 => FIRST_EXCLUSIVE_TIME_SLICE.max(2 * last_time_slice),
-            _ => SLOW_TIME_SLICE,
+        let get_time_slice = |owner: &Option<Owner>, first: Duration| {
+            let account = owner.as_ref().and_then(|owner| self.accounts.get(owner));
+            account.map_or(first, |account| first.max(2 * account.preempted_duration))
         };
-        let is_statement_waiting = self.waiting[Share::Slow as usize].values().any(|other| {
+        let waiting = self.waiting[Share::Slow as usize].values().filter(|other| {
             other.owner != *owner
                 && self.has_owner_room(&other.owner)
                 && !self.has_room(Share::Slow, &other.owner)
@@ -158,7 +158,14 @@ impl Queue {
         let is_scan_waiting = self.count_running(Share::Scan) == 0
             && self.count_waiting(Share::Scan) > 0
             && !self.has_room(Share::Scan, &None);
-        now >= *started_at + time_slice && (is_statement_waiting || is_scan_waiting)
+        let waiting_slices = waiting.map(|other| get_time_slice(&other.owner, SLOW_TIME_SLICE));
+        let shortest = waiting_slices.chain(is_scan_waiting.then_some(SLOW_TIME_SLICE)).min();
+        let Some(shortest) = shortest else { return false };
+        let time_slice = match self.count_running(Share::Slow) {
+            1 => get_time_slice(owner, FIRST_EXCLUSIVE_TIME_SLICE),
+            _ => get_time_slice(owner, SLOW_TIME_SLICE).min(shortest),
+        };
+        now >= *started_at + time_slice
     }
 
     pub fn count_running(&self, share: Share) -> usize {
@@ -286,6 +293,57 @@ mod tests {
             let quick = add(&mut queue, Share::Quick, "other", now);
             assert!(is_running(&queue, quick), "size {size}");
         }
+    }
+
+    /// Runs one statement per owner with the given duration, and returns when the first one has ended.
+    fn run_until_first_ends(
+        queue: &mut Queue,
+        now: &mut Instant,
+        durations_s: &[(&str, u64)],
+    ) -> Duration {
+        let (start_time, step) = (*now, 100 * MILLISECOND);
+        let mut ids = Vec::from_iter(
+            durations_s.iter().map(|(owner, _)| add(queue, Share::Slow, owner, *now)),
+        );
+        loop {
+            *now += step;
+            assert!(*now - start_time < ACCOUNT_LIFETIME, "none of {durations_s:?} has ended");
+            for (id, (owner, duration_s)) in ids.iter_mut().zip(durations_s) {
+                let Some(running) = queue.running.iter().find(|running| running.id == *id) else {
+                    continue;
+                };
+                if (*now - running.started_at).as_secs() >= *duration_s {
+                    queue.remove_statement(*id, false, *now);
+                    return *now - start_time;
+                } else if queue.is_time_slice_over(*id, *now) {
+                    queue.remove_statement(*id, true, *now);
+                    *id = add(queue, Share::Slow, owner, *now);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn long_statement_ends_while_endless_ones_hold_every_slow_connection() {
+        for (duration_s, delay_s_max) in [(4, 10), (8, 30), (30, 150)] {
+            let (mut queue, mut now) = (create_queue(11), Instant::now());
+            let durations_s = [("a", 1000), ("b", 1000), ("c", 1000), ("own", duration_s)];
+            let delay = run_until_first_ends(&mut queue, &mut now, &durations_s);
+            assert!(delay.as_secs() <= delay_s_max, "{duration_s} s took {delay:?}");
+        }
+    }
+
+    #[test]
+    fn owner_with_long_turns_gives_way_to_a_new_one_after_the_first_time_slice() {
+        let (mut queue, mut now) = (create_queue(11), Instant::now());
+        run_until_first_ends(
+            &mut queue,
+            &mut now,
+            &[("a", 1000), ("b", 1000), ("c", 1000), ("d", 60)],
+        );
+        let id = queue.running.last().unwrap().id;
+        add(&mut queue, Share::Slow, "new", now);
+        assert!(queue.is_time_slice_over(id, now + SLOW_TIME_SLICE));
     }
 
     #[test]
