@@ -36,8 +36,20 @@ peers beside the registry's other statements, which each took a slow round trip 
 | `relay_stream_leader_slow_link.toml` | 3.0, 12.5, 2.6 s | 3.0, 3.1 s | 7.3, 11.3, 2.0 s | 2.2, 2.6 s |
 
 These runs were on a busy machine, and differ in how many devices the slow node had. It stopped accepting them after 4 to 6 s in all four, so 5 s is not always met.
-A node that reads a healthy relay has no such evidence, and keeps its devices on a slow link to the database. Comparing the nodes' round trips would detect that,
-but also moves devices from a node that is only busy. It was not built.
+
+## A slow link beside a healthy relay
+
+A node that reads a healthy relay has no such evidence, and kept its devices: a list of 2 MB took 160 s at 100 kbit/s. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Compare the nodes' round trips or fetch times | A node that is only busy loses its devices, and the next one gets its load |
+| A fetch's backend waits for the node while bytes arrive | The same, and a fast link that a cold start fills counts as slow. An idle node has no evidence that its link has recovered |
+| Time a transfer | A node or server without a core takes as long |
+| **Count the intervals of 200 ms in which 128 echoes of 4 kB arrive** | A process without a core handles all waiting echoes at once, and only a slow link spreads them over nine |
+
+A probe starts when a statement has waited 1 s for its connection, and repeats every 2 s while the link is slow. It costs a connection and 512 kB each way, and an idle node nothing.
+A node publishes the result, and no node sends devices to a slow one, so nodes whose links are all slow keep theirs. `relay_subscriber_ignores_slow_database_link.py` takes 9 s in all.
 
 ## Lost connections
 

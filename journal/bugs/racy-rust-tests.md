@@ -24,9 +24,9 @@ The first mode reproduced CI's failure in its first run.
 | `heartbeats_repeat_only_this_nodes_highest_barrier` | While a heartbeat is late, the stream reports its activity as a transaction without a barrier. | The test expects that report. | Yes |
 | `verify_finds_a_view_whose_order_is_not_that_of_postgresql` | A backend caches a collation's locale. The test ended the backends whose last statement was an evaluation, but the read pool also runs other statements on them. | It ends every session. The new locale has the same ICU version, because the node would otherwise rebuild its views when it reconnects. | In 2 of 2 runs |
 | `writes_that_wait_for_row_locks_stop_no_other_write` | Connecting 100 devices took over 60 s, and the node closed the first ones as silent. | They send heartbeats. | Yes |
-| `rolling_restart_under_load_loses_repeats_and_hides_nothing` | A second slot remained for longer than the test's 90 s. The log shows relays that were silent for 1.5 s just before a stop. That the stopping node left its slot is inferred. | The test waits beyond the 2 minutes after which the nodes drop such a slot. | Once, at a load average of 300 |
-| `dump_that_is_restored_into_the_running_server_begins_a_new_epoch` | The restore locks Muster's tables in another order than a running node, and PostgreSQL aborted it for a deadlock. | The restore is run again after a deadlock, also in the test of a half-loaded dump. | Once |
-| `lagging_stream_delivers_a_write_with_its_watermark` | A walsender that is stopped while it works has no wait event, so the node takes it for decoding and never reports an interruption. | It is stopped only while idle, as is the background writer in another test. | No |
+| `rolling_restart_under_load_loses_repeats_and_hides_nothing` | A second slot remained for longer than the test's 90 s. The log shows relays that were silent for 1.5 s just before a stop. That the stopping node left its slot is inferred. | [The node is fixed](stopping-node-left-its-slot.md). | Once, at a load average of 300 |
+| `dump_that_is_restored_into_the_running_server_begins_a_new_epoch` | The restore locks Muster's tables in another order than a running node, and PostgreSQL aborted it for a deadlock. | [The node gives way](node-deadlocked-with-a-dump.md). | Once |
+| `lagging_stream_delivers_a_write_with_its_watermark` | A walsender that is stopped while it works has no wait event, so the node takes it for decoding and never reports an interruption. | It is stopped only while idle, as is the background writer in another test. [The node has a deadline](frozen-walsender-stopped-the-stream.md) too. | No |
 | Two tests of a frozen push | They start `psql` within the 2 s after which the node gives the connection up. | They use an open connection. | No |
 | `a_query_ends_with_its_last_subscription_even_if_that_was_cancelled` | The device's thread can answer within the future's first poll. | It calls until one call is cancelled. | No |
 | Restarts of a cluster in one directory | A child that another thread forks shares the directory's lock until its exec. | The lock is released explicitly. | No |

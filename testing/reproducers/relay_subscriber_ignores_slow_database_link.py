@@ -1,4 +1,4 @@
-"""P4: a node that reads a healthy relay keeps its devices although its own link to the database is slow.
+"""P4: a node that reads a healthy relay sends its devices away if its own link to the database is slow.
 
 Each of its database connections carries 100 kbit/s, so a list of 2 MB takes 160 s. The relaying node's link is fast, but the
 device reaches that node only once the slow node reports its problem. Control: no link is slow.
@@ -31,4 +31,4 @@ def check(cluster, has_trigger):
     require_promise(poll_until(is_list_current, SETTLE_TIMEOUT_S), f"the list is not current after {SETTLE_TIMEOUT_S} s")
 
 
-run_reproducer(check, known_failure="the list is not current")
+run_reproducer(check)

@@ -35,6 +35,8 @@ pub struct Statistics {
     /// unreleased one if that is more.
     pub stream_lag: Duration,
     /// Whether this node's connection to the server causes that lag, so that another node may have less.
+    pub is_stream_connection_slow: bool,
+    /// Whether a probe has found that this node's statements wait for its link to the server.
     pub is_link_slow: bool,
     pub queued_mutation_count: usize,
     /// How often a push has had to wait for its turn because the stream lagged.
@@ -299,13 +301,14 @@ impl Database {
     pub fn get_statistics(&self) -> Statistics {
         Statistics {
             stream_lag: self.inner.stream.get_handle().get_release_lag(),
-            is_link_slow: self.inner.stream.get_handle().is_link_slow(),
+            is_stream_connection_slow: self.inner.stream.get_handle().is_connection_slow(),
+            is_link_slow: self.inner.scheduler.monitor.link_probe.is_link_slow(),
             queued_mutation_count: self.inner.pusher.get_queued_mutation_count(),
             throttled_push_count: self.inner.pusher.get_throttled_push_count(),
         }
     }
 
-    /// Stops the change stream and drops its replication slot.
+    /// Stops the change stream and drops its replication slots, within 4 s.
     pub async fn close(&self) {
         self.inner.stream.close().await;
     }

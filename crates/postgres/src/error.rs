@@ -69,6 +69,10 @@ impl Error {
         }
     }
 
+    pub fn is_lock_timeout(&self) -> bool {
+        self.get_code() == Some(&tokio_postgres::error::SqlState::LOCK_NOT_AVAILABLE)
+    }
+
     /// The fields of an error that the server has reported and survived.
     pub(crate) fn get_fields(&self) -> Option<DatabaseError<'_>> {
         let Self::Postgres(error) = self else { return None };

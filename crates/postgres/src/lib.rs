@@ -6,6 +6,7 @@ mod connection;
 mod database;
 mod error;
 mod fetch;
+mod lock_waits;
 mod options;
 mod pool;
 mod procedures;
@@ -26,6 +27,7 @@ pub use connection::connect;
 pub use database::{Database, PooledStatement, Statistics};
 pub use error::Error;
 pub use fetch::attachments::AttachmentSearch;
+pub use lock_waits::{LOCK_TIMEOUT_SQL, repeat_after_lock_timeouts};
 pub use options::*;
 pub use procedures::{SolitaryMutation, list_solitary_mutations};
 pub use push::{

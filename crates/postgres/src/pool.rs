@@ -9,6 +9,7 @@ use tokio_postgres::{Client, Statement};
 
 use crate::connection::{Connection, Connector, Endpoint};
 use crate::error::{Error, run_with_timeout};
+use crate::lock_waits::{LOCK_TIMEOUT_SQL, repeat_after_lock_timeouts};
 
 /// The timeout of statements that do no real work; only a hung server or link exceeds it.
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -91,17 +92,19 @@ pub(crate) struct DatabaseSession {
 impl DatabaseSession {
     pub async fn new(connection: Connection, settings: &str) -> Result<Self, Error> {
         let client = &connection.client;
-        let row = run_with_timeout("reading the epoch", CONTROL_TIMEOUT, async {
-            let (_, _, row, _) = tokio::try_join!(
+        let first_settings = format!("{SESSION_SETTINGS} {LOCK_TIMEOUT_SQL}");
+        let read_epoch = repeat_after_lock_timeouts(CONTROL_TIMEOUT, || async {
+            let (_, _, row, ..) = tokio::try_join!(
                 biased;
                 client.batch_execute(DISABLE_TRANSACTION_TIMEOUT_SQL),
-                client.batch_execute(SESSION_SETTINGS),
+                client.batch_execute(&first_settings),
                 client.query_typed_one("SELECT muster.get_epoch(), pg_backend_pid()", &[]),
+                client.batch_execute("SET lock_timeout = 0"),
                 client.batch_execute(settings),
             )?;
-            Ok::<_, Error>(row)
+            Ok(row)
         });
-        let row = row.await?;
+        let row = run_with_timeout("reading the epoch", CONTROL_TIMEOUT, read_epoch).await?;
         let (epoch, process_id) = (row.get::<_, i64>(0).cast_unsigned(), row.get(1));
         Ok(Self {
             write_settings: None,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use muster_postgres::{Client, Database};
+use muster_postgres::{Client, Database, LOCK_TIMEOUT_SQL, repeat_after_lock_timeouts};
 use tokio::runtime::Handle;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Row, Statement};
@@ -13,11 +13,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ServerError;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 const START_STEP_TIMEOUT: Duration = Duration::from_secs(30);
-const SETTINGS: &str = "
-    SET idle_session_timeout = 0;
-    SET statement_timeout = '4s';
-    SET jit = off;";
+const SETTINGS: &str = "SET idle_session_timeout = 0; SET jit = off";
 
 pub(crate) type Parameters<'a> = [(&'a (dyn ToSql + Sync), Type)];
 
@@ -35,6 +33,9 @@ pub(crate) async fn retry_until_available<T, F: Future<Output = Result<T, Server
     loop {
         let result = tokio::time::timeout(START_STEP_TIMEOUT, run_step()).await;
         match result.unwrap_or(Err(ServerError::DatabaseTimeout(START_STEP_TIMEOUT))) {
+            Err(ServerError::Database(error)) if error.is_lock_timeout() => {
+                tracing::warn!(%error, "waiting for a lock")
+            }
             Err(error) if error.is_transient() => {
                 tracing::warn!(%error, "waiting for the database")
             }
@@ -90,8 +91,13 @@ impl ControlConnection {
         sql: &str,
         parameters: &Parameters<'_>,
     ) -> Result<Vec<Row>, ServerError> {
-        let query =
-            async { Ok(self.get_session().await?.client.query_typed(sql, parameters).await?) };
+        let query = async {
+            let session = self.get_session().await?;
+            Ok(repeat_after_lock_timeouts(STATEMENT_TIMEOUT, || {
+                session.client.query_typed(sql, parameters)
+            })
+            .await?)
+        };
         self.run_query(query).await
     }
 
@@ -107,10 +113,18 @@ impl ControlConnection {
             let cached = session.statements.lock().unwrap().get(sql).cloned();
             let statement = match cached {
                 Some(statement) => statement,
-                None => session.client.prepare_typed(sql, &types).await?,
+                None => {
+                    repeat_after_lock_timeouts(STATEMENT_TIMEOUT, || {
+                        session.client.prepare_typed(sql, &types)
+                    })
+                    .await?
+                }
             };
             session.statements.lock().unwrap().entry(sql).or_insert_with(|| statement.clone());
-            Ok(session.client.query(&statement, &values).await?)
+            Ok(repeat_after_lock_timeouts(STATEMENT_TIMEOUT, || {
+                session.client.query(&statement, &values)
+            })
+            .await?)
         };
         self.run_query(query).await
     }
@@ -159,7 +173,13 @@ impl ControlConnection {
             Durability::Disposable => "off",
             Durability::Replicated => "on",
         };
-        client.batch_execute(&format!("{SETTINGS} SET synchronous_commit = {commit_mode}")).await?;
+        let lock_sql =
+            if matches!(self.target, Target::Followed(_)) { LOCK_TIMEOUT_SQL } else { "" };
+        let sql = format!(
+            "{SETTINGS}; SET statement_timeout = {}; SET synchronous_commit = {commit_mode}; {lock_sql}",
+            STATEMENT_TIMEOUT.as_millis()
+        );
+        client.batch_execute(&sql).await?;
         let session = ControlSession { client, statements: Mutex::default() };
         Ok(cached.insert((address, session.into())).1.clone())
     }

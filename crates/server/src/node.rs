@@ -226,6 +226,7 @@ impl Node {
             pending_fetch_count: engine.pending_fetch_count,
             queued_mutation_count: database.queued_mutation_count,
             stream_lag_ms: database.stream_lag.as_millis() as u64,
+            is_link_slow: database.is_link_slow,
             schema_read_at_us: 0,
             subscription_counts: Default::default(),
         }

@@ -56,6 +56,8 @@ pub struct NodeStatus {
     /// Those whose confirmed writes the database lacks, and that wait for `muster restore`.
     pub undeclared_restore_device_count: usize,
     pub stream_lag_ms: u64,
+    /// Its statements wait for its link to the database, so no node sends devices to it.
+    pub is_link_slow: bool,
     /// The node has loaded every deployment, schema change and revocation that was committed
     /// before these Unix microseconds of the database's clock. It is 0 until the first reading.
     pub schema_read_at_us: i64,
@@ -183,7 +185,7 @@ impl<'a> Registry<'a> {
         {
             let client = database.connect().await?;
             // Before the first deployment of this version, the load reads the schema.
-            client.batch_execute("SET lock_timeout = '1s'").await?;
+            client.batch_execute(muster_postgres::LOCK_TIMEOUT_SQL).await?;
             let mut states = DefinitionStates::load_recorded(&client).await?;
             for (&id, reason) in &states.suspensions {
                 let id = format_definition_id(id);

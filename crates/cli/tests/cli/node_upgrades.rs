@@ -214,9 +214,5 @@ fn rolling_restart_under_load_loses_repeats_and_hides_nothing() {
         devices[0].get_history(usage, first_event, |result| read_numbers(result).len()).is_sorted()
     );
     assert_contains(&std::fs::read_to_string(cluster.get_path("node0.log")).unwrap(), "draining");
-    // A node that stops while it changes its source can leave a slot, which is dropped after two minutes.
-    muster_cluster::wait_until("one slot is left", 3 * TIMEOUT, || {
-        Ok(cluster.run_sql("SELECT count(*) FROM pg_replication_slots") == "1")
-    })
-    .unwrap();
+    cluster.wait_for_sql("SELECT count(*) FROM pg_replication_slots", "1");
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use futures_util::FutureExt;
 use pgwire_replication::protocol::framing::{
     MessageReader, write_copy_data, write_password_message, write_query, write_startup_message,
@@ -25,7 +25,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{APPLICATION_NAME, Configuration, Connector, Endpoint};
+use super::{APPLICATION_NAME, Configuration, Connector, Endpoint, Traffic};
 use crate::error::{Error, run_with_timeout};
 
 const PROTOCOL_VERSION: i32 = 3 << 16;
@@ -44,6 +44,8 @@ const PAUSE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Its socket closes when it is dropped.
 pub(crate) struct ReplicationConnection {
+    /// That of the walsender.
+    pub process_id: i32,
     reader: BufReader<Box<dyn AsyncRead + Unpin + Send>>,
     messages: MessageReader,
     /// The end of the last pause, and the messages since the socket was last empty.
@@ -55,15 +57,17 @@ pub(crate) struct ReplicationConnection {
 }
 
 impl Connector {
-    /// `settings` are startup options, which override those of the URL.
+    /// `settings` are startup options, which override those of the URL. `traffic` counts the bytes.
     pub async fn open_replication(
         &self,
         endpoint: &Endpoint,
         settings: &str,
+        traffic: &Arc<Traffic>,
     ) -> Result<ReplicationConnection, Error> {
         let Configuration { user, database, options, connect_timeout, .. } = &self.configuration;
         run_with_timeout("connecting for replication", *connect_timeout, async {
-            let (reader, writer) = tokio::io::split(self.open_socket(endpoint).await?.0);
+            let socket = traffic.observe_socket(self.open_socket(endpoint).await?.0);
+            let (reader, writer) = tokio::io::split(socket);
             let mut connection = ReplicationConnection::new(Box::new(reader), Box::new(writer));
             let parameters = [
                 ("user", user.as_str()),
@@ -77,6 +81,7 @@ impl Connector {
             write_startup_message(&mut connection.writer, PROTOCOL_VERSION, &parameters).await?;
             let password = self.configuration.get_password(endpoint).unwrap_or_default();
             connection.authenticate(user, password.as_bytes()).await?;
+            connection.process_id = connection.read_until(b'K').await?.try_get_i32().unwrap_or(0);
             connection.read_until(b'Z').await?;
             Ok::<_, Error>(connection)
         })
@@ -90,6 +95,7 @@ impl ReplicationConnection {
         writer: Box<dyn AsyncWrite + Unpin + Send>,
     ) -> Self {
         Self {
+            process_id: 0,
             reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
             messages: MessageReader::new().with_max_message_size(MESSAGE_SIZE_MAX),
             last_pause: (Instant::now(), 0),
@@ -129,7 +135,8 @@ impl ReplicationConnection {
                 let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 let time = unix_to_pg_timestamp(unix_time.as_micros() as i64);
                 let lsn = Lsn(lsn.load(Ordering::Relaxed));
-                write_copy_data(&mut writer, &encode_standby_status_update(lsn, time, false))
+                // It asks for a reply, which tells a walsender that works from a frozen one.
+                write_copy_data(&mut writer, &encode_standby_status_update(lsn, time, true))
                     .await?;
                 tokio::time::sleep(STATUS_INTERVAL).await;
             }

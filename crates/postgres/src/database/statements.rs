@@ -8,6 +8,7 @@ use tokio_postgres::types::{PgLsn, ToSql, Type};
 
 use super::Database;
 use crate::error::{Error, run_with_timeout};
+use crate::lock_waits::{LOCK_TIMEOUT_SQL, repeat_after_lock_timeouts};
 use crate::pool::DatabaseSession;
 use crate::scheduler::{Class, Pool, Scheduler};
 
@@ -35,7 +36,9 @@ pub(super) struct StatementPools([Pool; 2]);
 impl StatementPools {
     pub fn new(scheduler: &Arc<Scheduler>) -> Self {
         Self(["off", "on"].map(|mode| {
-            let settings = format!("SET plan_cache_mode = auto; SET synchronous_commit = {mode}");
+            let settings = format!(
+                "{LOCK_TIMEOUT_SQL}; SET plan_cache_mode = auto; SET synchronous_commit = {mode}"
+            );
             scheduler.create_pool(Class::Read, STATEMENT_TIMEOUT, &settings)
         }))
     }
@@ -50,7 +53,9 @@ impl Database {
         parameters: &[(&(dyn ToSql + Sync), Type)],
     ) -> Result<Vec<Row>, Error> {
         let operation = async move |session: &mut DatabaseSession| {
-            let result = session.get_client().query_typed(sql, parameters).await;
+            let client = session.get_client();
+            let query = || client.query_typed(sql, parameters);
+            let result = repeat_after_lock_timeouts(STATEMENT_TIMEOUT, query).await;
             // The cause may be a setting of this session, such as `default_transaction_read_only`.
             session.is_reusable = result.is_ok();
             let (rows, mut commit) = (result?, None);

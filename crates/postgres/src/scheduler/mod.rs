@@ -4,6 +4,7 @@
 //! statement and preempts it if it is slow, and `monitor` observes it (journal/connection-budget.md).
 
 mod budget;
+mod link_probe;
 mod monitor;
 mod openings;
 mod pool;
@@ -21,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use self::budget::ShardSize;
 use self::budget::{Limits, divide_budget, get_share};
+pub(crate) use self::link_probe::probe_link;
 use self::monitor::Monitor;
 use self::openings::SessionOpenings;
 pub(crate) use self::pool::{Pool, Request};

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
 
+use super::link_probe::LinkProbe;
 use crate::connection::{Connection, Traffic};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::{CONTROL_TIMEOUT, DatabaseSession};
@@ -17,6 +18,9 @@ const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request gets more time, as if the link had this rate: the kernel accepts bytes long before they arrive.
 const UPLOAD_BYTES_PER_S: f64 = 32_000.0;
+
+/// The link is probed after each such number of samples in which a statement has waited for it.
+const PROBE_SAMPLE_COUNT: usize = 4;
 
 /// A backend's `Activity`, as the index of its variant.
 const ACTIVITY_SQL: &str = "CASE
@@ -51,6 +55,7 @@ pub(crate) struct Monitor {
     /// The backends that statements have asked about since the last sample.
     requested_ids: Mutex<HashSet<i32>>,
     sample: tokio::sync::Mutex<Sample>,
+    pub link_probe: LinkProbe,
 }
 
 impl Monitor {
@@ -116,6 +121,7 @@ impl Monitor {
         traffic: Arc<Traffic>,
     ) -> Error {
         let (mut received_count, mut idle_time) = (traffic.get_received_count(), Duration::ZERO);
+        let mut link_sample_count = 0;
         loop {
             // It counts samples and reads no clock, so a pause of this process is no loss.
             tokio::time::sleep(LOSS_SAMPLE_INTERVAL).await;
@@ -126,6 +132,12 @@ impl Monitor {
                 && self.get_activity(process_id, since).await == Some(Activity::Idle)
                 && traffic.get_received_count() == received_count;
             idle_time = if is_idle { idle_time + LOSS_SAMPLE_INTERVAL } else { Duration::ZERO };
+            if is_idle || previous_count != traffic.get_received_count() {
+                link_sample_count += 1;
+                if link_sample_count % PROBE_SAMPLE_COUNT == 0 {
+                    self.link_probe.request_probe();
+                }
+            }
             let upload_s =
                 (traffic.get_sent_count() - first_sent_count) as f64 / UPLOAD_BYTES_PER_S;
             if idle_time >= LOSS_TIMEOUT + Duration::from_secs_f64(upload_s) {

@@ -5,13 +5,18 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tokio_postgres::types::Type;
 
 use super::barrier::HEARTBEAT_INTERVAL;
-use super::context::Upstream;
+use super::context::{Context, Upstream};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
+
+/// A walsender that works answers a status message at least every 7.5 s, half of its `wal_sender_timeout`.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A walsender that has caught up, or whose client does not read, waits for that client or for WAL.
 const IS_DECODING_SQL: &str = "
@@ -35,6 +40,30 @@ pub(super) async fn watch_activity(
         }
         if new_event_count != event_count || is_server_decoding(&upstream).await? {
             report();
+        }
+    }
+}
+
+/// Fails when the reader has waited for the node's own walsender, and that has sent no byte. The timeout
+/// doubles until the stream advances, because PostgreSQL skips the rows of a rewritten table without answering.
+pub(super) async fn detect_silent_walsender(upstream: Arc<Upstream>) -> Result<Infallible, Error> {
+    let Context { activity, source_waits, .. } = &*upstream.context;
+    let mut silence = Duration::ZERO;
+    loop {
+        let (byte_count, wait_time) =
+            (activity.traffic.get_received_count(), source_waits.get_total());
+        // It counts samples, so a pause of this process is no silence.
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        let is_silent = upstream.context.get_slot().is_some_and(|slot| slot.is_own)
+            && activity.traffic.get_received_count() == byte_count
+            && source_waits.get_total() >= wait_time + HEARTBEAT_INTERVAL / 2;
+        silence = if is_silent { silence + HEARTBEAT_INTERVAL } else { Duration::ZERO };
+        let factor = 2u32.saturating_pow(activity.silence_count.load(Ordering::Relaxed));
+        if silence >= SILENCE_TIMEOUT * factor {
+            activity.silence_count.fetch_add(1, Ordering::Relaxed);
+            return Err(Error::Interrupted(format!(
+                "the walsender has sent nothing for {silence:?}"
+            )));
         }
     }
 }

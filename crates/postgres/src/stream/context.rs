@@ -1,6 +1,7 @@
 //! The state that the tasks of the stream share.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use muster_stream::Snapshot;
@@ -14,7 +15,7 @@ use super::history::HistoryMonitor;
 use super::relay::{Relay, SharedWork};
 use super::slow_source::WaitMeter;
 use crate::adaptation::Deployments;
-use crate::connection::Connector;
+use crate::connection::{Connector, Traffic};
 use crate::options::Options;
 use crate::pool::{DatabaseSession, Primary};
 use crate::scheduler::Scheduler;
@@ -39,6 +40,9 @@ pub(super) struct Context {
     /// Until when a failover explains the silence of the stream, and the epoch that it ends.
     pub failover_deadline: Mutex<Option<(Instant, u64)>>,
     pub slot: Mutex<Option<Slot>>,
+    /// The slots that this node has requested and not dropped. One that it has never read has the
+    /// process id of the walsender that creates it.
+    pub own_slots: Mutex<BTreeMap<String, Option<i32>>>,
     /// The task that keeps a reserve slot. It outlives replication sessions.
     pub reserve: Mutex<Option<AbortOnDropHandle<()>>>,
     pub relay: Option<Arc<Relay>>,
@@ -58,9 +62,11 @@ impl Context {
         self.slot.lock().unwrap().clone()
     }
 
-    /// Returns the previous slot.
-    pub fn set_slot(&self, slot: Slot) -> Option<Slot> {
-        self.slot.lock().unwrap().replace(slot)
+    /// If the previous slot is the node's own, it is dropped.
+    pub fn set_slot(&self, slot: Slot) {
+        let own_name = slot.is_own.then(|| slot.name.clone());
+        *self.slot.lock().unwrap() = Some(slot);
+        self.own_slots.lock().unwrap().extend(own_name.map(|name| (name, None)));
     }
 
     /// Commits a barrier soon, whether or not a new number was requested.
@@ -119,6 +125,10 @@ impl Progress {
 pub(super) struct Activity {
     event_count: AtomicU64,
     queued_count: AtomicU64,
+    /// That of the replication connections.
+    pub traffic: Arc<Traffic>,
+    /// The walsenders that were given up as silent since the last queued transaction.
+    pub silence_count: AtomicU32,
 }
 
 impl Activity {
@@ -128,6 +138,7 @@ impl Activity {
 
     pub fn record_queued_transaction(&self) {
         self.queued_count.fetch_add(1, Ordering::Relaxed);
+        self.silence_count.store(0, Ordering::Relaxed);
     }
 
     pub fn get_counts(&self) -> [u64; 2] {

@@ -22,8 +22,6 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) const SESSION_SETTINGS: &str = "SET lock_timeout = '1s'";
-
 /// A stream that resumes, or that copies the slot, first reads the WAL from `restart_lsn`. That only
 /// advances at a record of the running transactions, which PostgreSQL writes every 15 s. From version
 /// 16 on, the slot's owner asks for one while the slot is this far behind. Each costs the walsender

@@ -17,6 +17,7 @@ mod history;
 mod maintenance;
 mod open_transactions;
 mod output;
+mod own_slots;
 mod pgoutput;
 mod reader;
 mod relay;
@@ -38,7 +39,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::context::{Activity, Context, Progress, Slot};
+use self::context::{Activity, Context, Progress};
 pub(crate) use self::failover_slot::drop_standby_slot;
 pub(crate) use self::history::HistoryMonitor;
 pub use self::history::ReleasedHistory;
@@ -49,17 +50,13 @@ pub(crate) use self::slot::drop_unused_slots;
 use crate::Options;
 use crate::adaptation::Deployments;
 use crate::connection::Connector;
-use crate::error::{Error, run_with_timeout};
 use crate::pool::Primary;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, probe_link};
 
 const EVENT_COUNT_MAX: usize = 64;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(500);
-/// The time that subscribers have to copy the slot of a node that stops.
-const HANDOVER_DELAY: Duration = Duration::from_secs(1);
 const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What pushes need from the stream.
 pub(crate) struct StreamHandle(Arc<Context>);
@@ -74,7 +71,7 @@ impl StreamHandle {
     }
 
     /// Whether the stream lags because of its connection to the server. A slow relay is replaced instead.
-    pub fn is_link_slow(&self) -> bool {
+    pub fn is_connection_slow(&self) -> bool {
         let own_name = self.0.get_slot().filter(|slot| slot.is_own).map(|slot| slot.name);
         own_name.is_some() && *self.0.slow_slot_name.borrow() == own_name
     }
@@ -130,6 +127,7 @@ impl ChangeStream {
             activity: Activity::default(),
             failover_deadline: Mutex::default(),
             slot: Mutex::default(),
+            own_slots: Mutex::default(),
             reserve: Mutex::default(),
             relay: relay.map(Arc::new),
             release_lag: Mutex::default(),
@@ -177,6 +175,7 @@ async fn follow_primary(
     let mut follower = Follower::new(context.clone(), Output::new(context.clone(), sender));
     let _detector =
         AbortOnDropHandle::new(tokio::spawn(failover::detect_failovers(context.clone())));
+    let _probe = AbortOnDropHandle::new(tokio::spawn(probe_link(context.scheduler.clone())));
     stop.run_until_cancelled(async {
         let (mut delay, mut last_message) = (RETRY_DELAY_MIN, String::new());
         loop {
@@ -195,27 +194,5 @@ async fn follow_primary(
     })
     .await;
     context.reserve.lock().unwrap().take();
-    let Some(Slot { name: slot_name, is_own: true }) = context.get_slot() else { return };
-    if context.relay.as_ref().is_some_and(|relay| relay.get_held_lsn().is_some()) {
-        tokio::time::sleep(HANDOVER_DELAY).await;
-    }
-    let endpoint = context.primary.borrow().endpoint.clone();
-    let result = run_with_timeout("dropping the replication slot", CLOSE_TIMEOUT, async {
-        let connection = context.connector.open(&endpoint).await?;
-        if slot::is_irreplaceable(&connection.client, &slot_name).await? {
-            tracing::info!(
-                slot_name,
-                "the slot stays, because a new one would wait for a transaction"
-            );
-            return Ok(());
-        }
-        slot::drop_own_slot(&connection.client, &slot_name).await?;
-        if slot::read_lowest_active_lsn(&connection.client).await?.is_none() {
-            failover_slot::drop_standby_slots(&context.connector).await;
-        }
-        Ok::<_, Error>(())
-    });
-    if let Err(error) = result.await {
-        tracing::warn!(%error, slot_name, "the replication slot is left for other nodes to drop");
-    }
+    own_slots::drop_all_slots(&context).await;
 }

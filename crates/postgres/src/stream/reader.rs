@@ -11,7 +11,6 @@ use super::context::Upstream;
 use super::durability_monitor::QueuedTransaction;
 use super::event::Commit;
 use super::output::DecodedTransaction;
-use super::slot;
 use super::source::{Source, Transport};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
@@ -142,13 +141,8 @@ impl Reader {
         ) {
             tracing::info!(slot_name = subscription.slot.name, "reading another node's slot");
             subscription.start_sharing();
-            let own_slot = self.upstream.context.set_slot(subscription.slot.clone());
+            self.upstream.context.set_slot(subscription.slot.clone());
             self.source = candidate;
-            let upstream = self.upstream.clone();
-            // If this fails, the slot is dropped later as an abandoned one.
-            tokio::spawn(tokio::time::timeout(CONTROL_TIMEOUT, async move {
-                slot::drop_own_slot(upstream.control.get_client(), &own_slot?.name).await.ok()
-            }));
         } else if candidate.last_commit.is_some_and(|last| last.lsn > commit.lsn) {
             self.candidate = Some(candidate);
         }

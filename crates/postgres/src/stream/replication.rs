@@ -12,13 +12,14 @@ use pgwire_replication::{Lsn, PgWireError};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::context::{Slot, Upstream};
+use super::context::{Context, Upstream};
 use super::event::{Commit, Event};
 use super::open_transactions::OpenTransactions;
 use super::pgoutput::{Envelope, create_truncation, get_changed_relation, parse_envelope};
 use super::{barrier, slot};
 use crate::connection::ReplicationConnection;
 use crate::error::{Error, run_with_timeout};
+use crate::lock_waits::{LOCK_TIMEOUT_SQL, repeat_after_lock_timeouts};
 use crate::pool::{CONTROL_TIMEOUT, DISABLE_TRANSACTION_TIMEOUT_SQL, Primary};
 use crate::schema::{INVALIDATION_PREFIX, PUBLICATION};
 
@@ -214,7 +215,10 @@ impl Replication {
         self.next_lsn = commit.lsn + u64::from(!is_text);
         self.reconnect(upstream, if is_text { Mode::Text } else { Mode::Blocks }, error).await?;
         if !is_text {
-            let query = upstream.control.get_client().query(INVALIDATIONS_SQL, &[&PUBLICATION]);
+            let client = upstream.control.get_client();
+            let query = repeat_after_lock_timeouts(CONTROL_TIMEOUT, || {
+                client.query(INVALIDATIONS_SQL, &[&PUBLICATION])
+            });
             for row in run_with_timeout("listing the tables", CONTROL_TIMEOUT, query).await? {
                 self.queued_events.push_back(Event::Invalidation(row.get::<_, Vec<u8>>(0).into()));
             }
@@ -233,8 +237,11 @@ impl Replication {
         error: Error,
     ) -> Result<(), Error> {
         self.connection.close();
-        let slot = Slot { name: self.slot_name.clone(), is_own: true };
-        let check = slot::can_resume(upstream.control.get_client(), &slot, self.next_lsn);
+        let (client, name) = (upstream.control.get_client(), &self.slot_name);
+        let check = async {
+            slot::release_own_slot(client, name).await?;
+            slot::can_resume(client, name, self.next_lsn).await
+        };
         if !run_with_timeout("releasing the slot", CONTROL_TIMEOUT, check).await? {
             return Err(error);
         }
@@ -272,11 +279,15 @@ impl Upstream {
         let block_kb = self.context.options.block_bytes >> 10;
         let settings = format!("{REPLICATION_SETTINGS} -c logical_decoding_work_mem={block_kb}kB");
         let open = async {
+            let Context { connector, activity, .. } = &*self.context;
             let mut connection =
-                self.context.connector.open_replication(endpoint, &settings).await?;
+                connector.open_replication(endpoint, &settings, &activity.traffic).await?;
             let check = async {
                 connection.run_query(DISABLE_TRANSACTION_TIMEOUT_SQL).await?;
-                connection.run_query(&format!("SELECT WHERE muster.get_epoch() = {epoch}")).await
+                let sql = format!(
+                    "{LOCK_TIMEOUT_SQL}; SELECT WHERE muster.get_epoch() = {epoch}; RESET lock_timeout"
+                );
+                connection.run_query(&sql).await
             };
             match run_with_timeout("reading the epoch", CONTROL_TIMEOUT, check).await? {
                 0 => Err(Error::Interrupted(format!("{endpoint} has restarted"))),

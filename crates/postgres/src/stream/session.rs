@@ -18,8 +18,9 @@ use super::reader::Reader;
 use super::replication::is_decoding_error;
 use super::rewrites::RewriteMonitor;
 use super::source::Source;
-use super::{barrier_writer, maintenance, retention, slot, slow_source};
+use super::{activity, barrier_writer, maintenance, own_slots, retention, slot, slow_source};
 use crate::error::{Error, run_with_timeout};
+use crate::lock_waits::LOCK_TIMEOUT_SQL;
 use crate::pool::{CONTROL_TIMEOUT, DatabaseSession, Primary};
 use crate::settings::{SlotKind, Topology, check_settings};
 
@@ -54,7 +55,7 @@ impl Follower {
     pub async fn run_session(&mut self) -> Result<Infallible, Error> {
         let context = self.context.clone();
         let candidate = context.connector.find_primary().await?;
-        let control = DatabaseSession::new(candidate.connection, "").await?;
+        let control = DatabaseSession::new(candidate.connection, LOCK_TIMEOUT_SQL).await?;
         let read_id = crate::schema::read_database_id(control.get_client());
         let database_id =
             run_with_timeout("reading the database id", CONTROL_TIMEOUT, read_id).await?;
@@ -125,7 +126,7 @@ impl Follower {
         let slot_kind = run_with_timeout("reading the settings", CONTROL_TIMEOUT, check).await?;
         let open = |settings| DatabaseSession::open(&context.connector, primary, settings);
         let (barrier_session, maintenance_session) =
-            tokio::try_join!(open(""), open(maintenance::SESSION_SETTINGS))?;
+            tokio::try_join!(open(""), open(LOCK_TIMEOUT_SQL))?;
         let monitor_session = control.share_connection();
         context.scheduler.monitor.set_session(&control);
 
@@ -151,6 +152,8 @@ impl Follower {
 
         let (sender, queue) = mpsc::channel(QUEUE_LENGTH_MAX);
         tasks.spawn(slow_source::detect_slow_source(upstream.clone()));
+        tasks.spawn(activity::detect_silent_walsender(upstream.clone()));
+        tasks.spawn(own_slots::drop_former_slots_periodically(upstream.clone()));
         let monitor = DurabilityMonitor::new(upstream.clone(), monitor_session, topology);
         let reader = Reader { upstream, source, candidate: None };
         tasks.spawn(reader.read_transactions(resume_commit, sender));
@@ -192,21 +195,11 @@ impl Follower {
         if source.is_none() {
             tracing::info!("creating a replication slot, which waits for open transactions");
         }
-        let lsn = slot::create_slot(
-            client,
-            &mut replication.connection,
-            &name,
-            upstream.slot_kind,
-            source,
-        )
-        .await?;
+        let lsn = slot::create_slot(upstream, &mut replication.connection, &name, source).await?;
         replication.next_lsn = lsn;
         self.collation_versions = versions;
         self.output.reset(Position { epoch, lsn });
-        let previous = self.context.set_slot(Slot { name: name.clone(), is_own: true });
-        if let Some(previous) = previous.filter(|slot| slot.is_own) {
-            slot::drop_own_slot(client, &previous.name).await?;
-        }
+        self.context.set_slot(Slot { name: name.clone(), is_own: true });
         Ok((upstream.start_source(replication, name).await?, None))
     }
 }

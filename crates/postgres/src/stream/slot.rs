@@ -13,7 +13,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::PgLsn;
 
-use super::context::{Context, Slot};
+use super::context::{Context, Upstream};
 use crate::connection::{Endpoint, ReplicationConnection};
 use crate::error::{Error, run_with_timeout};
 use crate::pool::CONTROL_TIMEOUT;
@@ -24,6 +24,7 @@ const COPY_LAG_BYTES_MAX: i64 = 256 << 20;
 pub(super) const RETAINED_BYTES_MAX_SQL: &str =
     "4 * pg_size_bytes(current_setting('max_wal_size'))";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The slots of this database's nodes. `to_jsonb` reads the columns that older versions lack.
 const SLOTS_SQL: &str = "(
@@ -38,12 +39,8 @@ pub(super) fn create_slot_name() -> String {
     format!("muster_{:016x}", rand::random::<u64>())
 }
 
-/// Whether the slot can send the transaction whose commit record starts at `lsn`.
-pub(super) async fn can_resume(client: &Client, slot: &Slot, lsn: u64) -> Result<bool, Error> {
-    let Slot { name, is_own } = slot;
-    if *is_own {
-        release_own_slot(client, name).await?;
-    }
+/// Whether slot `name` can send the transaction whose commit record starts at `lsn`.
+pub(super) async fn can_resume(client: &Client, name: &str, lsn: u64) -> Result<bool, Error> {
     let sql = format!(
         "SELECT FROM {SLOTS_SQL} WHERE name = $1 AND is_valid
          AND confirmed_flush_lsn <= $2 AND $2 < pg_current_wal_flush_lsn()"
@@ -58,7 +55,7 @@ pub(super) async fn read_lowest_active_lsn(client: &Client) -> Result<Option<PgL
 }
 
 /// Ends the walsender of this node's previous session, which outlives a half-open connection.
-async fn release_own_slot(client: &Client, name: &str) -> Result<(), Error> {
+pub(super) async fn release_own_slot(client: &Client, name: &str) -> Result<(), Error> {
     let sql = format!(
         "SELECT pg_terminate_backend(active_pid) FROM {SLOTS_SQL} WHERE name = $1 AND active"
     );
@@ -68,9 +65,10 @@ async fn release_own_slot(client: &Client, name: &str) -> Result<(), Error> {
     Ok(())
 }
 
-pub(super) async fn drop_own_slot(client: &Client, name: &str) -> Result<(), Error> {
-    release_own_slot(client, name).await?;
-    drop_slot(client, name).await
+/// Returns false if the walsender has not ended in time, as when its process is stopped.
+pub(super) async fn try_release_own_slot(client: &Client, name: &str) -> Result<bool, Error> {
+    let result = tokio::time::timeout(RELEASE_TIMEOUT, release_own_slot(client, name)).await;
+    result.map_or(Ok(false), |result| result.map(|()| true))
 }
 
 /// Whether slot `name` is the last one that a starting node could copy, while a transaction stays
@@ -148,12 +146,12 @@ pub(super) async fn prepare_creation(client: &Client) -> Result<Option<String>, 
 /// Creates slot `name` and returns its position. Copying `source` is immediate; without one, this
 /// waits until the transactions that are open have ended.
 pub(super) async fn create_slot(
-    client: &Client,
+    Upstream { context, control, slot_kind, .. }: &Upstream,
     replication: &mut ReplicationConnection,
     name: &str,
-    kind: SlotKind,
     source: Option<String>,
 ) -> Result<u64, Error> {
+    let (client, kind) = (control.get_client(), *slot_kind);
     let initial_name = format!("{name}_initial");
     if source.is_none() {
         // Unlike `CREATE_REPLICATION_SLOT`, SQL starts `client_connection_check_interval`. Without it,
@@ -164,6 +162,7 @@ pub(super) async fn create_slot(
         replication.run_query(&sql).await?;
         wait_for_open_transactions(client).await?;
     }
+    context.own_slots.lock().unwrap().insert(name.to_owned(), Some(replication.process_id));
     let sql = format!(
         "SELECT pg_copy_logical_replication_slot('{}', '{name}', {})",
         source.as_ref().unwrap_or(&initial_name),

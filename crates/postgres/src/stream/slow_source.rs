@@ -53,7 +53,7 @@ impl WaitMeter {
         .await
     }
 
-    fn get_total(&self) -> Duration {
+    pub fn get_total(&self) -> Duration {
         let (total, start_time) = *self.state.lock().unwrap();
         total + start_time.map_or(Duration::ZERO, |time| time.elapsed())
     }

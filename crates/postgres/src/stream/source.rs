@@ -15,11 +15,13 @@ use crate::error::Error;
 
 impl Upstream {
     /// Streams from `commit` on, which the source returns first. Returns `None` if neither the slot
-    /// that the node last read nor one for failovers can send it. A slot that is not its own is copied.
+    /// that the node last read nor one for failovers can send it. A slot that is not its own,
+    /// or whose walsender does not end, is copied.
     pub async fn resume_source(self: &Arc<Self>, commit: Commit) -> Result<Option<Source>, Error> {
         let client = self.control.get_client();
-        let Some(slot) = self.context.get_slot() else { return Ok(None) };
-        let slot = if slot::can_resume(client, &slot, commit.lsn).await? {
+        let Some(mut slot) = self.context.get_slot() else { return Ok(None) };
+        slot.is_own = slot.is_own && slot::try_release_own_slot(client, &slot.name).await?;
+        let slot = if slot::can_resume(client, &slot.name, commit.lsn).await? {
             slot
         } else {
             // A copy that starts later could skip a commit that is not visible yet.
@@ -32,9 +34,7 @@ impl Upstream {
         let name = if slot.is_own { slot.name.clone() } else { slot::create_slot_name() };
         let mut replication = self.connect_replication(&name, commit.lsn).await?;
         if !slot.is_own {
-            let source = Some(slot.name);
-            slot::create_slot(client, &mut replication.connection, &name, self.slot_kind, source)
-                .await?;
+            slot::create_slot(self, &mut replication.connection, &name, Some(slot.name)).await?;
         }
         self.start_source(replication, name).await.map(Some)
     }

@@ -190,18 +190,6 @@ async fn owner_who_is_not_a_superuser_can_deploy() {
     assert_eq!(node.receive_summaries().await, ["items +1"]);
 }
 
-/// Runs `sql` in one transaction. It locks Muster's tables in another order than the node's statements,
-/// so PostgreSQL can abort it for a deadlock, and it is then run again.
-fn restore_beside_node(fixture: &Fixture, sql: &str) {
-    muster_cluster::wait_until("the restore has committed", TIMEOUT, || {
-        match fixture.server.get_psql().run_sql(&format!("BEGIN;\n{sql}\nCOMMIT")) {
-            Err(error) if error.to_string().contains("deadlock detected") => Ok(false),
-            result => result.map(|_| true),
-        }
-    })
-    .unwrap();
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn dump_that_is_restored_into_the_running_server_begins_a_new_epoch() {
     let fixture = Fixture::start().await;
@@ -210,7 +198,7 @@ async fn dump_that_is_restored_into_the_running_server_begins_a_new_epoch() {
     let mut pg_dump = muster_cluster::Installation::find().unwrap().create_command("pg_dump");
     let dump = String::from_utf8(pg_dump.args(["--clean", &url]).output().unwrap().stdout).unwrap();
     fixture.run_sql("INSERT INTO items VALUES (1)");
-    restore_beside_node(&fixture, &dump);
+    fixture.run_sql(&format!("BEGIN;\n{dump}\nCOMMIT"));
     let wait_for_new_epoch = async {
         while node.epoch == epoch {
             node.receive_event().await;
@@ -236,7 +224,7 @@ async fn stream_and_pushes_wait_while_a_dump_is_being_loaded() {
             .unwrap()
     });
     let drop_sql = "DROP SCHEMA muster CASCADE; DROP PUBLICATION muster; DROP TABLE items";
-    restore_beside_node(&fixture, &format!("{drop_sql};\n{tables}"));
+    fixture.run_sql(&format!("BEGIN;\n{drop_sql};\n{tables}\nCOMMIT"));
     let request = create_push(2, 1, vec![take]);
     let outcome = node.database.push(request.clone()).await;
     assert!(matches!(outcome, PushOutcome::Retry(_)), "{outcome:?}");

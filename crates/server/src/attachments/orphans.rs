@@ -24,7 +24,7 @@ const BATCH_SIZE: usize = 10_000;
 const DATABASE_AREA: &str = "database";
 /// With `row_security` off, a statement that a policy would filter fails instead.
 const SETTINGS: &str =
-    "SET statement_timeout = '2min'; SET lock_timeout = '1s'; SET row_security = off";
+    "SET statement_timeout = '2min'; SET lock_timeout = '400ms'; SET row_security = off";
 
 pub(crate) async fn remove_orphans_periodically(node: Arc<Node>) {
     loop {

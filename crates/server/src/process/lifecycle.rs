@@ -134,7 +134,7 @@ pub async fn run(config: Config, shutdown: impl Future<Output = ()>) -> Result<(
     }
     .await;
     tasks.shutdown().await;
-    let _ = timeout(STOP_TIMEOUT, handle.close()).await;
+    handle.close().await;
     result
 }
 

@@ -34,7 +34,8 @@ pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
     let sql = "SELECT (SELECT count(*) FROM muster.nodes
                        WHERE url <> $1 AND renewed_at > now() - interval '15 seconds'),
                       current_setting('max_connections')::bigint,
-                      bool_or(is_ready AND (status ->> 'stream_lag_ms')::bigint < $2) IS TRUE,
+                      bool_or(is_ready AND (status ->> 'stream_lag_ms')::bigint < $2
+                              AND NOT status @> '{\"is_link_slow\": true}') IS TRUE,
                       count(*) FILTER (WHERE status ->> 'cpu_set_id' = $3)
                FROM muster.live_nodes WHERE url <> $1";
     let lag_ms = NORMAL_LAG.as_millis() as i64;
@@ -52,10 +53,11 @@ pub(super) async fn read_peers(node: &Node) -> Result<(), ServerError> {
     }
 
     let statistics = node.database.get_statistics();
-    let is_slow = match node.is_behind_peers.load(Ordering::Relaxed) {
-        true => statistics.stream_lag >= NORMAL_LAG,
-        false => statistics.is_link_slow,
-    };
+    let is_slow = statistics.is_link_slow
+        || match node.is_behind_peers.load(Ordering::Relaxed) {
+            true => statistics.stream_lag >= NORMAL_LAG,
+            false => statistics.is_stream_connection_slow,
+        };
     node.is_behind_peers.store(is_slow && row.get::<_, bool>(2), Ordering::Relaxed);
     Ok(())
 }

@@ -17,6 +17,7 @@ use super::subscription::{Subscription, subscribe_to_oldest};
 use super::tls::{Token, create_acceptor, hash_token};
 use super::{BARRIER_FLAG, HOLD_TIMEOUT, Relay};
 use crate::error::{Error, run_with_timeout};
+use crate::lock_waits::repeat_after_lock_timeouts;
 use crate::settings::SlotKind;
 use crate::stream::barrier::Barrier;
 use crate::stream::context::Upstream;
@@ -138,8 +139,9 @@ impl Shared {
             address.set_ip(client.query_one(OWN_ADDRESS_SQL, &[]).await?.get(0));
         }
         let address = address.to_string();
-        client
-            .execute(OFFER_SQL, &[&slot_name, &address, &&*certificate, &hash_token(&token)])
+        let parameters =
+            [&slot_name as _, &address as _, &&*certificate as _, &hash_token(&token) as _];
+        repeat_after_lock_timeouts(Duration::MAX, || client.execute(OFFER_SQL, &parameters))
             .await?;
         let search = async {
             let mut last_message = String::new();
