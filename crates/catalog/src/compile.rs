@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::access::{AccessDeclarations, ClaimKeys, References, take_type_warnings};
+use crate::access::{AccessDeclarations, ClaimKeys, References};
 use crate::annotations::{AFTER_RESTORE, Annotations, ELSE_REJECT, NO_VERSION, SHARED_TRANSACTION};
 use crate::composition::{
     CompiledComposition, compile_composed_query, has_converted_using_column, may_need_composition,
@@ -263,10 +263,6 @@ impl<'a> Compiler<'a> {
     fn report_result(&mut self, file: &str, source: &DefinitionSource, result: Result<()>) {
         let claim_result =
             self.claim_keys.add_definition(self.schema, &mut self.references, source.line);
-        for warning in take_type_warnings(self.schema, &mut self.references, source.line) {
-            let diagnostic = warning.into_diagnostic(Severity::Warning, file, Some(&source.name));
-            self.diagnostics.push(diagnostic);
-        }
         if let Err(problem) = result.and(claim_result) {
             self.report_error(file, Some(&source.name), problem);
         }

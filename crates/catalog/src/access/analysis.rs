@@ -156,7 +156,7 @@ impl<'a> Facts<'a> {
             if self.parameters.get(&index) == Some(&Origin::Claim) && !self.policy_claims.contains(&index))
     }
 
-    fn is_fixed(&self, column: ColumnRef) -> bool {
+    pub fn is_fixed(&self, column: ColumnRef) -> bool {
         self.fixed_columns.iter().any(|fixed_column| fixed_column.0 == column)
     }
 
@@ -254,6 +254,7 @@ impl<'a> Analysis<'_, 'a> {
         let statement = self.statement;
         let mut restricted = BTreeSet::new();
         self.references.missing_links.clear();
+        self.references.untyped_columns.clear();
         if facts.has_role {
             return (0..statement.relations.len()).collect();
         }
@@ -331,22 +332,8 @@ impl<'a> Analysis<'_, 'a> {
                 // A role beside a claim that restricts a table is a role within one tenant.
                 let has_claim = facts.is_beside_claim || !facts.relations.is_empty();
                 facts.has_role &= had_role || !has_claim || facts.is_lenient;
-                self.record_untyped_columns(&facts);
                 return facts;
             }
-        }
-    }
-
-    fn record_untyped_columns(&mut self, facts: &Facts<'a>) {
-        for &column in &facts.claim_columns {
-            let reference = self.statement.get_table_column(column);
-            let type_column = self.statement.schema.access.find_possible_type_column(reference);
-            let is_open = |kind: &TableColumn| {
-                let kind = ColumnRef { column: kind.index, ..column };
-                !facts.is_fixed(kind) && !facts.claim_columns.contains(&kind)
-            };
-            let pair = type_column.filter(is_open).map(|type_column| (reference, type_column));
-            self.references.untyped_columns.extend(pair);
         }
     }
 
@@ -382,7 +369,6 @@ impl<'a> Analysis<'_, 'a> {
                 let branches = operands.iter().map(|operand| {
                     let mut branch = Facts { has_role: false, ..facts.clone() };
                     self.apply_condition(operand, &mut branch);
-                    self.record_untyped_columns(&branch);
                     branch.has_role &= facts.is_lenient
                         || (branch.relations == facts.relations
                             && (facts.has_earlier_rules
@@ -505,6 +491,9 @@ impl<'a> Analysis<'_, 'a> {
         }
         match origin {
             Origin::Claim => {
+                if !self.require_possible_types(column, facts) {
+                    return;
+                }
                 self.references.add_claim_column(to);
                 self.add_type_column(to, facts);
                 let is_container = matches!(
@@ -519,6 +508,18 @@ impl<'a> Analysis<'_, 'a> {
             _ => return,
         }
         facts.relations.insert(column.source);
+    }
+
+    /// Returns whether `facts` fix each possible type of `column`, which equals a claim. The restriction then relies on those too.
+    fn require_possible_types(&mut self, column: ColumnRef, facts: &Facts) -> bool {
+        if let Some(untyped) = self.statement.find_open_type(column, facts) {
+            self.references.untyped_columns.push((column.source, untyped));
+            return false;
+        }
+        for untyped in self.statement.list_untyped(column, facts) {
+            self.references.add_claim_column(untyped.type_column);
+        }
+        true
     }
 
     /// A restriction that relies on a polymorphic `reference` relies on its type too.
@@ -555,7 +556,9 @@ impl<'a> Analysis<'_, 'a> {
             equalities = parts.map(|part| (part.2, statement.get_table_column(part.0))).collect();
         }
         let is_implied = facts.is_lenient
-            || (row == RowSource::Claim && !statement.is_in_claim_key(from, facts));
+            || (row == RowSource::Claim
+                && !statement.is_in_claim_key(from, facts)
+                && self.require_possible_types(column, facts));
         let implied = (is_implied && can_link(schema, (from, to))).then(|| vec![(from, to)]);
         let Some(link) = implied.or_else(|| find_link(schema, &equalities)) else {
             return self.references.missing_links.push((column.source, equalities));

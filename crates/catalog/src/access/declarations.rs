@@ -168,29 +168,8 @@ impl AccessDeclarations {
         Some(TableColumn { index, ..reference })
     }
 
-    /// The column that may be the type of the undeclared `reference`. That has no foreign key, its values can repeat
-    /// between tables, and the indexes find it only after a text or an enum, as they would a polymorphic reference.
-    pub(super) fn find_possible_type_column<'a>(
-        &self,
-        reference: TableColumn<'a>,
-    ) -> Option<TableColumn<'a>> {
-        let (indexes, own) = (&reference.table.indexes, Some(reference.index));
-        if self.allows_all_links
-            || self.type_columns.iter().any(|(name, _)| *name == reference)
-            || reference.has_foreign_key()
-            || reference.get_schema().value_type == Some(Type::Uuid)
-            || indexes.iter().any(|index| index.columns.first() == Some(&own))
-        {
-            return None;
-        }
-        let lookups = indexes.iter().filter(|index| index.columns.get(1) == Some(&own));
-        let columns =
-            lookups.filter_map(|index| Some(TableColumn { index: index.columns[0]?, ..reference }));
-        let is_type = |column: &TableColumn| {
-            matches!(column.get_schema().value_type, Some(Type::Text(_) | Type::Enum(_)))
-                && !column.has_foreign_key()
-        };
-        columns.filter(is_type).min()
+    pub(super) fn has_type_declaration(&self, reference: TableColumn) -> bool {
+        self.type_columns.iter().any(|(name, _)| *name == reference)
     }
 
     fn add_line(&mut self, schema: &Schema, text: &str, line: usize) -> Result<()> {

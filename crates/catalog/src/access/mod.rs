@@ -30,7 +30,6 @@ pub(crate) use self::declarations::{DeclaredFunctions, format_declared_table};
 pub(crate) use self::derived::{DerivedRelation, check_resolved_access};
 use self::links::suggest_link;
 pub(crate) use self::references::References;
-pub(crate) use self::untyped_columns::take_type_warnings;
 pub(crate) use self::writes::{Write, check_mutation_access, check_mutation_references};
 use crate::annotations::{Annotations, REPLACES_POLICIES, ROLE, UNRESTRICTED, format_table_name};
 use crate::binder::{Binder, Block, Relation};
@@ -242,6 +241,11 @@ fn check_relations<'a>(
     };
     let exemption = Some(format_exemption(&table));
     let mut problem = Problem { exemption, ..Problem::new(relation.line, message, fix) };
+    let mut untyped = analysis.references.untyped_columns.iter();
+    if let Some((_, untyped)) = untyped.find(|(relation, _)| !restricted.contains(relation)) {
+        let (message, fix) = (untyped.format_message(schema), untyped.format_fix(schema));
+        return Err(Problem { message, fix, ..problem });
+    }
     // The link to another relation can be the first of several that lead to this one.
     let missing =
         analysis.references.missing_links.iter().filter(|link| !restricted.contains(&link.0));

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use muster_plan::{QualifiedName, Type};
 
 use super::links::{Equality, list_ancestors};
+use super::untyped_columns::UntypedColumn;
 use crate::schema::{ColumnSchema, Schema, TableSchema};
 use crate::syntax::{Node, NodeKind, parse_expression};
 
@@ -114,10 +115,10 @@ pub(crate) struct References<'a> {
     copies: Vec<ColumnCopy<'a>>,
     /// The equalities that have not restricted a relation of the current statement, with its index.
     pub(super) missing_links: Vec<(usize, Vec<Equality<'a>>)>,
+    /// Likewise the columns that equal a claim, and that may be polymorphic.
+    pub(super) untyped_columns: Vec<(usize, UntypedColumn<'a>)>,
     /// The columns that the current definition compares with a claim, each with that claim's name.
     pub(super) claim_comparisons: Vec<(String, TableColumn<'a>)>,
-    /// Those of them that may be polymorphic, each with the possible type column that it leaves open.
-    pub(super) untyped_columns: BTreeSet<(TableColumn<'a>, TableColumn<'a>)>,
 }
 
 impl<'a> References<'a> {
@@ -212,7 +213,6 @@ impl<'a> References<'a> {
 
     pub(super) fn extend(&mut self, other: Self) {
         self.claim_comparisons.extend(other.claim_comparisons);
-        self.untyped_columns.extend(other.untyped_columns);
         self.granting_columns.extend(other.granting_columns);
         for (identity, parent) in other.columns {
             let known = self.columns.entry(identity).or_default();

@@ -9,6 +9,7 @@ use super::analysis::{Facts, Origin, RowSource};
 use super::injectivity::find_injective_parameter;
 use super::links::{Equality, find_link, list_ancestors, suggest_link};
 use super::references::{ColumnCopy, References, TableColumn};
+use super::untyped_columns::UntypedColumn;
 use super::writes::Write;
 use super::{Access, format_annotation_fix, format_exemption};
 use crate::annotations::{format_identifier, format_table_name};
@@ -310,7 +311,14 @@ impl<'a> FreeValue<'a> {
             (Some(Some(parent)), Some(key)) if parent == key || self.column.refers_to(key) => {
                 Ok(())
             }
-            (Some(parent), _) => Err(self.create_problem(parent.map(|parent| &parent.table.name))),
+            (Some(parent), _) => {
+                let mut problem = self.create_problem(parent.map(|parent| &parent.table.name));
+                if let Some(untyped) = UntypedColumn::find_by_type(schema, self.column) {
+                    problem.message += &format!(", because {}", untyped.format_message(schema));
+                    problem.fix = format!("{}. Then {}", untyped.format_fix(schema), problem.fix);
+                }
+                Err(problem)
+            }
         }
     }
 

@@ -23,6 +23,11 @@ const SCHEMA: &str = "
     CREATE TABLE alerts (id int PRIMARY KEY, subject_type text, subject_id int, status text, user_id int);
     CREATE INDEX ON alerts (subject_type, subject_id);
     CREATE INDEX ON alerts (status, user_id);
+    CREATE TABLE tags (id int PRIMARY KEY, team text, subject_type text, subject_id int, user_id int);
+    CREATE INDEX ON tags (team, subject_type, subject_id);
+    CREATE INDEX ON tags (subject_id, subject_type);
+    CREATE INDEX ON tags (team, user_id);
+    CREATE INDEX ON tags (user_id);
     CREATE TABLE countries (code text PRIMARY KEY, name text);
     CREATE TABLE profiles (id int PRIMARY KEY, name text);
     CREATE TABLE stars (owner_id int, job_id int REFERENCES jobs, PRIMARY KEY (owner_id, job_id));
@@ -133,29 +138,45 @@ async fn claim_restricts_a_reexecuted_query_as_it_does_a_maintained_one() {
 }
 
 #[tokio::test]
-async fn column_that_is_indexed_like_a_polymorphic_reference_gets_a_warning() {
+async fn column_that_is_indexed_like_a_polymorphic_reference_needs_its_type() {
     let client = create_database(SCHEMA).await;
     let schema = declare_access(&load_schema(&client).await.unwrap(), ACCESS);
-    for (condition, expected_count) in [
-        ("subject_id = :auth_owner", 3),
-        ("(subject_id = :auth_owner OR user_id = :auth_owner)", 3),
-        ("subject_id = :auth_owner AND subject_type = :kind", 3),
-        ("subject_id = :auth_owner AND subject_type = 'User'", 0),
-        ("((subject_id = :auth_owner AND subject_type = 'User') OR user_id = :auth_owner)", 0),
-        ("user_id = :auth_owner", 0),
-    ] {
-        let queries = format!(
-            "-- name: maintained\nSELECT id FROM alerts WHERE {condition};\n\
-             -- name: reexecuted\nSELECT stddev(id) AS spread FROM alerts WHERE {condition};"
-        );
-        let mutations =
-            format!("-- name: clear\nDELETE FROM alerts WHERE id = :id AND {condition};");
+    let count_refusals = async |table: &str, queries: &str, mutations: &str| {
         let compilation =
-            compile_with_answers(&client, &schema, || compile(&schema, &queries, &mutations)).await;
-        let line = "`polymorphic: alerts.subject_id by subject_type`";
-        let warnings = compilation.diagnostics.iter().filter(|item| item.fix.contains(line));
-        assert_eq!(warnings.count(), expected_count, "{condition}: {:?}", compilation.diagnostics);
-        assert!(compilation.catalog.is_some(), "{condition}: {:?}", compilation.diagnostics);
+            compile_with_answers(&client, &schema, || compile(&schema, queries, mutations)).await;
+        let mut errors = compilation.diagnostics;
+        errors.retain(|item| item.severity == Severity::Error);
+        let line = format!("`polymorphic: {table}.subject_id by subject_type`");
+        assert!(errors.iter().all(|item| item.fix.contains(&line)), "{errors:?}");
+        errors.len()
+    };
+    for table in ["alerts", "tags"] {
+        for (condition, expected_count) in [
+            ("subject_id = :auth_owner", 3),
+            ("subject_id = ANY (:auth_owners)", 3),
+            ("subject_id IN (SELECT id FROM users WHERE id = :auth_owner)", 3),
+            ("(subject_id = :auth_owner OR user_id = :auth_owner)", 3),
+            ("subject_id = :auth_owner AND subject_type = :kind", 3),
+            ("subject_id = :auth_owner AND subject_type = 'User'", 0),
+            ("((subject_id = :auth_owner AND subject_type = 'User') OR user_id = :auth_owner)", 0),
+            ("user_id = :auth_owner", 0),
+        ] {
+            let queries = format!(
+                "-- name: maintained\nSELECT id FROM {table} WHERE {condition};\n\
+                 -- name: reexecuted\nSELECT stddev(id) AS spread FROM {table} WHERE {condition};"
+            );
+            let mutations =
+                format!("-- name: clear\nDELETE FROM {table} WHERE id = :id AND {condition};");
+            let count = count_refusals(table, &queries, &mutations).await;
+            assert_eq!(count, expected_count, "{table}: {condition}");
+        }
+    }
+    let query = "-- name: own\nSELECT id FROM alerts WHERE subject_id = :auth_owner AND subject_type = 'User';";
+    for (value, expected_count) in [(":kind", 1), ("'User'", 0)] {
+        let mutation = format!(
+            "-- name: add\nINSERT INTO alerts (id, subject_type, subject_id) VALUES (:id, {value}, :auth_owner);"
+        );
+        assert_eq!(count_refusals("alerts", query, &mutation).await, expected_count, "{value}");
     }
 }
 
