@@ -19,6 +19,6 @@ of the rows that the statement's own equalities connect with a claim. No conditi
 
 **Cost.** While such a row exists, each run is two. Nothing otherwise.
 
-**Open** under `policies of:`, where an inlined view would lose its owner's privileges, and in [a few other forms](../../docs/reexecuted-queries.md#access).
+That left `policies of:`, functions, recursion and other forms without a second statement. [They are guarded or refused](../prefilters.md).
 
-**Test.** `nested_overflow_fails_on_excluded_row.py`, and 12 forms in `reexecution_guard_cases.py`. `nested_overflow_fails_query_under_role.py` is expected to fail.
+**Test.** `nested_overflow_fails_on_excluded_row.py`, `nested_overflow_fails_query_under_role.py`, 12 forms in `reexecution_guard_cases.py`, and `early_evaluation_cases.py`.

@@ -6,8 +6,9 @@
 
 **Cause.** The check took a column that the indexes find only after a text or an enum for a polymorphic reference.
 
-**Fix.** That rule only warns. In the catalogs, `(status, owner_id)` equals `(subject_type, subject_id)`.
+**Fix.** In the catalogs, `(status, owner_id)` equals `(subject_type, subject_id)`. The rule first became a warning, which left [that leak](undeclared-polymorphic-column-was-accepted.md) open.
+The refusal now names the line `polymorphic: tasks.owner_id by nothing`, with which the SQL and the installed applications stay as they are.
 
-**Cost.** [An undeclared polymorphic column](undeclared-polymorphic-column-was-accepted.md) is accepted, as in 0.4.0.
+**Cost.** That line is a step of the upgrade.
 
 **Test.** `status_index_suspends_owner_query.py`.

@@ -14,7 +14,6 @@ The check refuses it if it can fail, and the node handles an overflow as it does
 
 A second test found three more forms. A claim counts only if its condition reads a row of the subquery, and a column with an argument on the optional side of an outer join counts as computed early.
 
-**Open.** A column without an argument can still fail there, and in a view with `security_barrier`. The error shows only that some row has such a value. Refusing every division on an optional side
-would refuse many safe queries, because PostgreSQL computes one early only if it accepts NULLs, and the check does not know that of an expression yet.
+A column without an argument could still fail there, and in a view with `security_barrier`. [The second run](../prefilters.md) covers those.
 
-Tests: `view_expression_fails_on_excluded_row.py`, `window_order_reveals_excluded_value.py`, `early_column_reveals_excluded_value.py`, and `early_column_fails_on_excluded_row.py`, which is expected to fail.
+Tests: `view_expression_fails_on_excluded_row.py`, `window_order_reveals_excluded_value.py`, `early_column_reveals_excluded_value.py`, and `early_column_fails_on_excluded_row.py`.

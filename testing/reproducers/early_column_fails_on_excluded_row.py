@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(not messages, f"another owner's row fails the queries of owner 1: {messages}")
 
 
-run_reproducer(check, known_failure="another owner's row fails")
+run_reproducer(check)

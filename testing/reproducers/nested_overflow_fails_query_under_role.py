@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
     require_promise(result["rows"] == [{"id": 1}], f"the query of owner 1 is {result['status']}: {result.get('message')}")
 
 
-run_reproducer(check, known_failure="a value is out of range")
+run_reproducer(check)

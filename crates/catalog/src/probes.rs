@@ -75,6 +75,8 @@ pub struct Probes {
     application_objects: Questions<bool>,
     /// By the JSON of the arguments of [`Self::resolve_query`].
     queries: Questions<Result<Arc<ResolvedStatement>, String>>,
+    /// By the JSON of the arguments of [`Self::find_objection`]: PostgreSQL's objection, if it has one.
+    objections: Questions<Option<String>>,
     /// By name: why a node cannot maintain a query, where only a check of its plans has shown that.
     pub(crate) unmaintainable_queries: Arc<Mutex<BTreeMap<String, crate::diagnostic::Problem>>>,
 }
@@ -149,6 +151,11 @@ impl Probes {
         self.queries.find_answer(serde_json::json!((sql, role, functions)).to_string())
     }
 
+    /// The parameters of `sql` are texts. It is `None` also until PostgreSQL has been asked.
+    pub(crate) fn find_objection(&self, sql: &str, parameter_count: usize) -> Option<String> {
+        self.objections.find_answer(serde_json::json!((sql, parameter_count)).to_string()).flatten()
+    }
+
     /// Answers the recorded questions, and returns whether there were any. It changes nothing.
     pub async fn answer_questions(&self, client: &Client) -> Result<bool, Error> {
         let resolve = |sql: String| async move {
@@ -184,7 +191,16 @@ impl Probes {
                 serde_json::from_str(&question).expect("resolve_query has serialized them");
             Ok(resolve_query(client, &sql, role.as_deref(), &functions).await?.map(Arc::new))
         };
+        let prepare = |(sql, parameter_count): (String, usize)| async move {
+            let result =
+                client.prepare_typed(&sql, &vec![PostgresType::TEXT; parameter_count]).await;
+            result.err().map(read_objection).transpose()
+        };
+        let find_objection = |question: String| {
+            prepare(serde_json::from_str(&question).expect("find_objection has serialized them"))
+        };
         Ok(self.queries.answer_all(resolve_tree).await?
+            | self.objections.answer_all(find_objection).await?
             | self.application_objects.answer_all(find_object).await?
             | self.expressions.answer_all(resolve).await?
             | self.parameter_types.answer_all(infer).await?

@@ -29,8 +29,9 @@ const HEADER_SQL: &str = "
            ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version)),
            (SELECT max(deployment)::bigint FROM muster.catalogs)";
 const SETTINGS_SQL: &str = "SELECT count(pg_catalog.set_config(name, value, true)) FROM unnest($1, $2) AS settings (name, value)";
-const OVERFLOW_CODES: [SqlState; 2] =
-    [SqlState::NUMERIC_VALUE_OUT_OF_RANGE, SqlState::DATETIME_FIELD_OVERFLOW];
+/// The classes of the errors that no row causes: connection, transaction state, rollback, syntax and privileges, resources,
+/// locks, intervention, and system errors.
+const ROWLESS_ERROR_CLASSES: [&str; 8] = ["08", "25", "40", "42", "53", "55", "57", "58"];
 const COUNTERS_SQL: &str = "SELECT muster.read_access_counters()::text";
 /// A table that the transaction has read, and that is not among the names `$1`. The rollback of a subtransaction releases
 /// its locks, so a table also counts if it was scanned since [`COUNTERS_SQL`] has returned `$2`.
@@ -62,18 +63,12 @@ pub(crate) async fn run_reexecution(
             result = run_transaction(session, request, adaptations, false).await;
         }
         let code = result.as_ref().err().and_then(Error::get_code);
-        if !code.is_some_and(|code| OVERFLOW_CODES.contains(code))
+        if code.is_none_or(|code| ROWLESS_ERROR_CLASSES.contains(&&code.code()[..2]))
             || adaptations.get_executable(&request.plan)?.prefiltered_sql.is_none()
         {
             return result;
         }
-        match run_transaction(session, request, adaptations, true).await {
-            // A WITH query has no primary key and no row type, which the statement can need.
-            Err(error) if error.get_code().is_some_and(|code| code.code().starts_with("42")) => {
-                result
-            }
-            prefiltered => prefiltered,
-        }
+        run_transaction(session, request, adaptations, true).await
     };
     let result = tokio::select! {
         result = run => result,
@@ -118,7 +113,8 @@ async fn run_transaction(
             Some(true) => client.query_typed_one(COUNTERS_SQL, &[]).await?.get(0),
             _ => None,
         };
-        let settings = list_settings(plan, executable, &request.slices[0].parameters);
+        let has_role = !(is_prefiltered && executable.is_prefiltered_without_role);
+        let settings = list_settings(plan, executable, &request.slices[0].parameters, has_role);
         let arguments = [
             (&settings.0 as _, PostgresType::TEXT_ARRAY),
             (&settings.1 as _, PostgresType::TEXT_ARRAY),
@@ -209,6 +205,7 @@ fn list_settings(
     plan: &QueryPlan,
     executable: &ExecutableQuery,
     parameters: &[Value],
+    has_role: bool,
 ) -> (Vec<String>, Vec<String>) {
     let (mut settings, mut payload) = (executable.settings.clone(), JsonObject::new());
     let mut add_setting = |name: &str, text: Option<String>| {
@@ -243,7 +240,8 @@ fn list_settings(
     settings.push(("plan_cache_mode".into(), "auto".into()));
     settings.extend(executable.has_hidden_reads.then(|| ("lock_timeout".into(), "0".into())));
     settings.push(("request.jwt.claims".into(), format_json(&read_claims.into())));
-    if let Some(role) = plan.reexecution.as_ref().and_then(|reexecution| reexecution.role.clone()) {
+    let reexecution = plan.reexecution.as_ref().filter(|_| has_role);
+    if let Some(role) = reexecution.and_then(|reexecution| reexecution.role.clone()) {
         settings.extend([("row_security".into(), "on".into()), ("role".into(), role)]);
     }
     settings.into_iter().unzip()

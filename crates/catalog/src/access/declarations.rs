@@ -129,6 +129,10 @@ impl AccessDeclarations {
         self.public_row_columns.iter().any(|name| *name == column)
     }
 
+    pub(crate) fn has_public_nulls(&self, table: &TableSchema, index: usize) -> bool {
+        self.is_public_if_null(TableColumn { table, index })
+    }
+
     /// Whether a foreign key from `column` can lead to a row that is public because of a NULL. A key that
     /// includes the NULL cannot, and a link to `column` grants its row only with the parent.
     pub(super) fn can_refer_to_public_row<'a>(

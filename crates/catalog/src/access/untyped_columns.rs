@@ -32,13 +32,16 @@ impl<'a> UntypedColumn<'a> {
             let has_own_lookup = indexes.iter().any(|index| {
                 index.columns.first() == Some(&own) && !index.columns.contains(&Some(column.index))
             });
-            matches!(column.get_schema().value_type, Some(Type::Text(_) | Type::Char(_) | Type::Enum(_)))
-                && !column.has_foreign_key()
+            matches!(
+                column.get_schema().value_type,
+                Some(Type::Text(_) | Type::Char(_) | Type::Enum(_))
+            ) && !column.has_foreign_key()
                 && !has_own_lookup
         };
         let pairs = indexes.iter().flat_map(|index| index.columns.windows(2));
         let earlier = pairs.filter(|pair| pair[1] == own).filter_map(|pair| pair[0]);
-        let mut columns = Vec::from_iter(earlier.map(|index| TableColumn { index, ..reference }).filter(is_type));
+        let mut columns =
+            Vec::from_iter(earlier.map(|index| TableColumn { index, ..reference }).filter(is_type));
         columns.sort();
         columns.into_iter().map(|type_column| Self { reference, type_column }).collect()
     }
@@ -46,7 +49,9 @@ impl<'a> UntypedColumn<'a> {
     /// A column of the same table whose type `type_column` may be.
     pub fn find_by_type(schema: &Schema, type_column: TableColumn<'a>) -> Option<Self> {
         let columns = TableColumn::iter_columns(type_column.table);
-        columns.flat_map(|column| Self::list(schema, column)).find(|item| item.type_column == type_column)
+        columns
+            .flat_map(|column| Self::list(schema, column))
+            .find(|item| item.type_column == type_column)
     }
 
     pub fn format_message(self, schema: &Schema) -> String {
@@ -78,7 +83,11 @@ impl<'a> Statement<'a> {
     }
 
     /// One of those that `facts` leave open.
-    pub(super) fn find_open_type(&self, column: ColumnRef, facts: &Facts) -> Option<UntypedColumn<'a>> {
+    pub(super) fn find_open_type(
+        &self,
+        column: ColumnRef,
+        facts: &Facts,
+    ) -> Option<UntypedColumn<'a>> {
         self.list_untyped(column, facts).into_iter().find(|item| {
             let type_column = ColumnRef { column: item.type_column.index, ..column };
             !facts.is_fixed(type_column) && !facts.claim_columns.contains(&type_column)

@@ -12,7 +12,7 @@ use crate::access::ACCESS_FILE;
 use crate::binder::Block;
 use crate::diagnostic::{Problem, Result};
 
-const BOOLEAN_OID: &str = "16";
+pub(super) const BOOLEAN_OID: &str = "16";
 /// The built-in functions that are stable and read the time, by the prefix of their names.
 const CLOCK_PREFIXES: &[&str] = &["now", "transaction_timestamp", "statement_timestamp", "timetz"];
 /// Those that read only their arguments, the definitions of types, and the settings that a deployment records.
@@ -265,6 +265,7 @@ impl<'t> Translator<'_, 't> {
             view_owner_id: None,
             function_owner_id: (function.is_security_definer.then_some(function.owner_id))
                 .or(scope.context.function_owner_id),
+            is_in_function: true,
             is_in_text_body: function.has_text_body,
             is_in_policy: scope.context.is_in_policy,
         })

@@ -1,23 +1,24 @@
 //! Keeps an expression that can fail away from the rows that the token may not read.
 //!
 //! PostgreSQL evaluates a condition as soon as it has its columns, also before the join that restricts them. Such a
-//! condition of the outermost WHERE is *deferred* until all others hold. Any other needs a table that is restricted by itself,
-//! unless it can only overflow, which `prefilters` handles.
+//! condition of the outermost WHERE is *deferred* until all others hold. Any other needs a table that has a prefilter
+//! (`prefilters`), or whose scan is known to test a claim first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
 use muster_plan::{Expr, Name};
 use sqlparser::tokenizer::Token;
 
+use super::calls::BOOLEAN_OID;
 use super::translation::{Scope, Translator};
 use super::tree::Tree;
 use super::values::{Value, create_unknown_expr};
 use crate::annotations::Annotations;
 use crate::binder::Block;
 use crate::diagnostic::Result;
-use crate::expr_tree::{collect_columns, contains_subquery};
+use crate::expr_tree::{collect_columns, contains_subquery, reads_rows};
 use crate::source::tokenize;
 
 /// The built-in and extensions' functions, apart from predicates, that have a result for any stored value. A name
@@ -38,6 +39,10 @@ const OVERFLOW_FUNCTIONS: &str = "abs age ceil float4 float8 floor int2 int4 int
 const OVERFLOW_OPERATORS: [&str; 3] = ["+", "-", "*"];
 const DIVISION_OPERATORS: [&str; 2] = ["/", "%"];
 const TEXT_OIDS: [&str; 2] = ["25", "1043"];
+const NUMERIC_OID: &str = "1700";
+/// A `numeric` has up to 131,072 digits before its point, and one with a declared precision up to 2,000.
+const NUMERIC_BITS: u32 = 435_000;
+const DECLARED_NUMERIC_BITS: u32 = 7_000;
 const JSONB_OID: &str = "3802";
 /// The keywords that can follow the WHERE clause of a printed query.
 const CLAUSE_KEYWORDS: [&str; 7] =
@@ -46,9 +51,14 @@ const CLAUSE_KEYWORDS: [&str; 7] =
 /// An operation that can fail on a row of `relation`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Failure {
-    relation: usize,
+    pub relation: usize,
     operation: Name,
-    is_overflow: bool,
+    /// It needs no claim on `relation` itself if that has a prefilter, as an overflow does.
+    allows_prefilter: bool,
+    /// It is in a column that PostgreSQL computes before a join, so no deferral of a condition moves it.
+    is_early: bool,
+    /// PostgreSQL can evaluate it before an equality of its own table with a claim.
+    precedes_claim: bool,
 }
 
 #[derive(Default)]
@@ -57,8 +67,6 @@ pub(super) struct Guards {
     failures: Vec<Failure>,
     /// The relations that PostgreSQL looks up for one row of an outer query.
     correlated_relations: BTreeSet<usize>,
-    /// The relations on whose rows an operation can overflow.
-    pub overflow_relations: BTreeSet<usize>,
     /// By conjunct of the outermost WHERE.
     pub is_deferred: Vec<bool>,
 }
@@ -71,7 +79,7 @@ fn has_name(names: &str, name: &str) -> bool {
     names.split(' ').any(|known| known == name || (known.ends_with('_') && name.starts_with(known)))
 }
 
-fn is_conjunction(node: &Tree) -> bool {
+pub(super) fn is_conjunction(node: &Tree) -> bool {
     node.get_kind() == "BOOLEXPR" && node.get_text("boolop") == "and"
 }
 
@@ -115,7 +123,7 @@ impl<'t> Translator<'_, 't> {
         let operator = node.get_number("opno").and_then(|id| self.statement.operators.get(&id));
         let operator = operator.map_or("", String::as_str);
         let reads_second = arguments.get(1).is_some_and(|second| !second.sources.is_empty());
-        let is_predicate = node.get_text("opresulttype") == "16"
+        let is_predicate = node.get_text("opresulttype") == BOOLEAN_OID
             || matches!(node.get_kind(), "SCALARARRAYOPEXPR" | "NULLIFEXPR");
         let (name, is_overflow) = match (node.get_kind(), function) {
             ("COERCEVIAIO", _) if TEXT_OIDS.contains(&node.get_text("resulttype")) => return,
@@ -143,8 +151,36 @@ impl<'t> Translator<'_, 't> {
                 (name, is_overflow && !is_jsonb_cast)
             }
         };
-        let create_failure = |&relation| Failure { relation, operation: name.into(), is_overflow };
-        value.failures.extend(value.sources.iter().map(create_failure));
+        if is_overflow && is_within_range(node, &self.statement.operators) {
+            return;
+        }
+        // A scan orders its conditions by cost, and only one with a single call can cost as little as an equality.
+        let precedes_claim = get_type(node) == BOOLEAN_OID;
+        value.add_failures(name, is_overflow, precedes_claim);
+    }
+
+    /// Adds to `column` that its scalar subquery `query`, with `block`, can have several rows for an outer one.
+    pub fn add_row_count_failures(&self, query: &Tree, block: &Block, column: &mut Value) {
+        let has_total = query.is_true("hasAggs") && !query.has_field("groupClause");
+        let joins = block.relations.iter().flat_map(|&index| &self.relations[index].left_join);
+        let conjuncts = block.conjuncts.iter().chain(joins.flatten());
+        let sides = Vec::from_iter(conjuncts.flat_map(Expr::iter_equal_sides));
+        let mut unkeyed = block.relations.clone();
+        while let Some(position) = unkeyed.iter().position(|&relation| {
+            let fixed = sides.iter().filter_map(|(own, other)| match own {
+                Expr::Column(own) if own.source == relation => collect_columns(other)
+                    .iter()
+                    .all(|other| !unkeyed.contains(&other.source))
+                    .then_some(own.column),
+                _ => None,
+            });
+            self.relations[relation].table.has_unique_key_within(&Vec::from_iter(fixed))
+        }) {
+            unkeyed.swap_remove(position);
+        }
+        if !has_total && !query.has_field("limitCount") && !unkeyed.is_empty() {
+            column.add_failures("a subquery with several rows", true, false);
+        }
     }
 
     pub fn get_start(&self) -> Start {
@@ -153,19 +189,42 @@ impl<'t> Translator<'_, 't> {
 
     /// Records that PostgreSQL can compute `value` before it has restricted its rows.
     pub fn expose_value(&mut self, value: &Value, scope: &Scope) {
+        // An overflow that depends on an argument would reveal the row by the time of a second run.
+        let has_argument = value.fallible_function.is_some();
+        self.expose_failures(value, scope, |failure| Failure {
+            allows_prefilter: failure.allows_prefilter && !has_argument,
+            ..failure
+        });
+    }
+
+    /// Likewise for a column of a FROM item, which PostgreSQL can compute before it joins that item.
+    pub fn expose_early_column(&mut self, value: &Value, scope: &Scope) {
+        self.expose_failures(value, scope, |failure| Failure {
+            allows_prefilter: true,
+            is_early: true,
+            precedes_claim: false,
+            ..failure
+        });
+    }
+
+    fn expose_failures(
+        &mut self,
+        value: &Value,
+        scope: &Scope,
+        convert: impl Fn(Failure) -> Failure,
+    ) {
         // PostgreSQL applies a table's policies before any function that can fail.
-        let is_exposed = |failure: &&Failure| !self.exempt_relations.contains(&failure.relation);
-        if !scope.context.is_in_policy {
-            // An overflow that depends on an argument would reveal the row, and not every query has prefilters.
-            let has_argument = value.fallible_function.is_some();
-            let failures = value.failures.iter().filter(is_exposed).map(|failure| Failure {
-                is_overflow: failure.is_overflow && !has_argument,
-                ..failure.clone()
-            });
-            self.guards.failures.extend(failures);
-            let overflows = value.failures.iter().filter(|failure| failure.is_overflow);
-            self.guards.overflow_relations.extend(overflows.map(|failure| failure.relation));
-        }
+        let is_exposed = |failure: &&Failure| {
+            !scope.context.is_in_policy && !self.exempt_relations.contains(&failure.relation)
+        };
+        self.guards.failures.extend(value.failures.iter().filter(is_exposed).cloned().map(convert));
+    }
+
+    /// Records that no condition outside the subquery that begins at `start` reaches its scans.
+    pub fn separate_subquery(&mut self, start: Start) {
+        self.guards.failures[start.1..]
+            .iter_mut()
+            .for_each(|failure| failure.precedes_claim = true);
     }
 
     /// For the `values` of a subquery with `conjuncts` that PostgreSQL computes before any join around it.
@@ -237,9 +296,12 @@ impl<'t> Translator<'_, 't> {
             for failure in failures.iter().chain(&self.guards.failures[start.1..]) {
                 let relations = Some(&failure.relation).filter(|relation| is_outer(relation));
                 let relations = relations.into_iter().chain(&outer_relations);
-                column
-                    .failures
-                    .extend(relations.map(|&relation| Failure { relation, ..failure.clone() }));
+                column.failures.extend(relations.map(|&relation| Failure {
+                    relation,
+                    is_early: false,
+                    precedes_claim: false,
+                    ..failure.clone()
+                }));
             }
         }
     }
@@ -260,70 +322,166 @@ impl<'t> Translator<'_, 't> {
         }
         let start = self.get_start();
         let mut condition = self.translate_condition(node, scope, block, &[])?;
-        let is_outermost = |failure: &mut Failure| failure.relation < relation_count;
+        let is_outermost =
+            |failure: &mut Failure| failure.relation < relation_count && !failure.is_early;
         let failures = Vec::from_iter(self.guards.failures.extract_if(start.1.., is_outermost));
         // An overflow is tolerated where a deferral would lose a claim, or turn a join into a scan per row.
         let is_restriction =
             is_subquery_test(node) || self.has_claim(std::slice::from_ref(&condition));
-        let is_deferred = failures.iter().any(|failure| !(failure.is_overflow && is_restriction));
+        let is_deferred =
+            failures.iter().any(|failure| !(failure.allows_prefilter && is_restriction));
         if is_deferred {
             condition = Expr::Or(vec![condition, create_unknown_expr()]);
+        } else {
+            self.guards.failures.extend(failures);
         }
         self.guards.is_deferred.push(is_deferred);
         self.add_conjuncts(condition, block);
         Ok(())
     }
 
-    /// Refuses an operation that is not deferred, and that can fail on a row that only a join excludes.
-    pub fn check_failures(&self, annotations: &Annotations, root: &Block) -> Result<()> {
-        for failure in self.guards.failures.iter().filter(|failure| !failure.is_overflow) {
+    /// The operations that PostgreSQL can evaluate on a row that the token may not read.
+    pub fn list_exposed_failures(&self, annotations: &Annotations) -> Vec<&Failure> {
+        let is_exposed = |failure: &&Failure| {
             let relation = &self.relations[failure.relation];
-            if !(annotations.is_public
+            !(annotations.is_public
                 || annotations.unrestricted.has_table(relation)
-                || self.schema.access.is_public(relation.table)
-                || self.guards.correlated_relations.contains(&failure.relation)
-                || self.has_own_restriction(failure.relation, root))
-            {
-                let message = format!(
-                    "{} could fail on a row of {} that the token may not read, before a join has excluded it",
-                    failure.operation, relation.table.name
-                );
-                let fix = "use its result only in the outermost WHERE or select list, divide by nullif(divisor, 0), \
-                           or compare a column of that table with a claim";
-                return Err(self.refuse(message, fix));
-            }
-        }
-        Ok(())
+                || self.schema.access.is_public(relation.table))
+        };
+        self.guards.failures.iter().filter(is_exposed).collect()
+    }
+
+    /// Refuses one of `failures` that allows no prefilter, and whose table only a join restricts.
+    pub fn check_failures(&self, failures: &[&Failure], root: &Block) -> Result<()> {
+        let is_refused = |failure: &&&Failure| {
+            !failure.allows_prefilter
+                && !self.guards.correlated_relations.contains(&failure.relation)
+                && !self.has_own_restriction(failure.relation, root)
+        };
+        failures.iter().find(is_refused).map_or(Ok(()), |failure| {
+            let fix = "use its result only in the outermost WHERE or select list, divide by nullif(divisor, 0), \
+                       or compare a column of that table with a claim";
+            Err(self.refuse(self.format_failure(failure), fix))
+        })
+    }
+
+    pub fn format_failure(&self, failure: &Failure) -> String {
+        format!(
+            "{} could fail on a row of {} that the token may not read, before a join has excluded it",
+            failure.operation, self.relations[failure.relation].table.name
+        )
+    }
+
+    /// Whether PostgreSQL tests a role, or an equality with a parameter that restricts the row, before `failure`.
+    pub fn follows_claim(&self, failure: &Failure, root: &Block) -> bool {
+        let parameter_count = self.statement.parameter_types.len();
+        let is_parameter = |expr: &Expr| matches!(*expr, Expr::Parameter(index) if index < parameter_count && self.parameters[index].is_claim);
+        let conjuncts = self.list_own_conjuncts(failure.relation, root);
+        self.has_role_only(&conjuncts, root)
+            || (!failure.precedes_claim
+                && (self.guards.correlated_relations.contains(&failure.relation)
+                    || has_equal_column(&conjuncts, failure.relation, is_parameter)))
+    }
+
+    /// Whether one of `conjuncts` is a role, and no claim beside it makes that a role within one tenant.
+    fn has_role_only(&self, conjuncts: &[&Expr], root: &Block) -> bool {
+        let is_role = |conjunct: &&Expr| {
+            !reads_rows(conjunct) && self.has_claim(std::slice::from_ref(conjunct))
+        };
+        conjuncts.iter().any(is_role) && !self.has_claim_on_rows(&root.conjuncts)
     }
 
     /// Whether PostgreSQL's scan of `relation` has a condition on a claim, or a role decides about all its rows.
-    pub fn has_own_restriction(&self, relation: usize, root: &Block) -> bool {
-        let blocks =
-            self.blocks.iter().chain([root]).filter(|block| block.relations.contains(&relation));
-        let joined = self.relations[relation].left_join.iter().flatten();
-        let conjuncts = Vec::from_iter(blocks.flat_map(|block| &block.conjuncts).chain(joined));
-        // PostgreSQL derives the equalities that follow from others.
-        let mut equal_columns = Vec::new();
-        while let Some(column) =
-            conjuncts.iter().flat_map(|item| item.iter_equal_sides()).find_map(|sides| {
-                let (Expr::Column(column), other) = sides else { return None };
-                let is_equal = match other {
-                    Expr::Column(other) => equal_columns.contains(other),
-                    other => self.has_claim(std::slice::from_ref(other)),
-                };
-                (is_equal && !equal_columns.contains(column)).then_some(*column)
-            })
-        {
-            equal_columns.push(column);
-        }
-        equal_columns.iter().any(|column| column.source == relation)
+    fn has_own_restriction(&self, relation: usize, root: &Block) -> bool {
+        let conjuncts = self.list_own_conjuncts(relation, root);
+        let has_claim = |expr: &Expr| self.has_claim(std::slice::from_ref(expr));
+        self.has_role_only(&conjuncts, root)
+            || has_equal_column(&conjuncts, relation, has_claim)
             || conjuncts.into_iter().any(|conjunct| {
-                self.has_claim(std::slice::from_ref(conjunct))
+                has_claim(conjunct)
+                    && conjunct.has_column()
                     && !contains_subquery(conjunct)
                     && !conjunct.contains(|expr| *expr == create_unknown_expr())
                     && collect_columns(conjunct).iter().all(|column| column.source == relation)
             })
     }
+
+    fn list_own_conjuncts<'s>(&'s self, relation: usize, root: &'s Block) -> Vec<&'s Expr> {
+        let blocks =
+            self.blocks.iter().chain([root]).filter(|block| block.relations.contains(&relation));
+        let joined = self.relations[relation].left_join.iter().flatten();
+        blocks.flat_map(|block| &block.conjuncts).chain(joined).collect()
+    }
+}
+
+impl Value {
+    fn add_failures(&mut self, operation: &str, allows_prefilter: bool, precedes_claim: bool) {
+        self.failures.extend(self.sources.iter().map(|&relation| Failure {
+            relation,
+            operation: operation.into(),
+            allows_prefilter,
+            is_early: false,
+            precedes_claim,
+        }));
+    }
+}
+
+/// Whether `conjuncts` equate a column of `relation` with a value for which `is_match` holds. PostgreSQL derives
+/// the equalities that follow from others.
+fn has_equal_column(
+    conjuncts: &[&Expr],
+    relation: usize,
+    is_match: impl Fn(&Expr) -> bool,
+) -> bool {
+    let mut equal_columns = Vec::new();
+    while let Some(column) =
+        conjuncts.iter().flat_map(|item| item.iter_equal_sides()).find_map(|sides| {
+            let (Expr::Column(column), other) = sides else { return None };
+            let is_equal = match other {
+                Expr::Column(other) => equal_columns.contains(other),
+                other => is_match(other),
+            };
+            (is_equal && !equal_columns.contains(column)).then_some(*column)
+        })
+    {
+        equal_columns.push(column);
+    }
+    equal_columns.iter().any(|column| column.source == relation)
+}
+
+/// The base-2 logarithm of the largest magnitude of the type of `node`, if that is an integer or `numeric`.
+fn get_type_bits(node: &Tree) -> Option<u32> {
+    match get_type(node) {
+        "21" => Some(15),
+        "23" => Some(31),
+        "20" => Some(63),
+        NUMERIC_OID => Some(NUMERIC_BITS),
+        _ => None,
+    }
+}
+
+/// Likewise of the exact result of `node`, as the types of its operands bound it.
+fn measure_bits(node: &Tree, operators: &BTreeMap<u32, String>) -> Option<u32> {
+    let type_bits = get_type_bits(node)?;
+    let operator = node.get_number("opno").and_then(|id| operators.get(&id));
+    let measure = |operand| Some(measure_bits(operand, operators)?.min(get_type_bits(operand)?));
+    match (node.get_kind(), operator.map(String::as_str), node.get_list("args")) {
+        ("OPEXPR", Some("+" | "-"), [left, right]) => Some(measure(left)?.max(measure(right)?) + 1),
+        ("OPEXPR", Some("*"), [left, right]) => Some(measure(left)? + measure(right)?),
+        ("FUNCEXPR", _, [operand]) if matches!(node.get_text("funcformat"), "1" | "2") => {
+            measure(operand)
+        }
+        ("VAR", ..) if node.get_text("vartypmod") != "-1" => Some(DECLARED_NUMERIC_BITS),
+        ("CONST", ..) => Some(type_bits.min(DECLARED_NUMERIC_BITS)),
+        _ => Some(type_bits),
+    }
+}
+
+/// Whether the result of `node` fits its type for all operands, as that of `CAST(amount AS bigint) * 2` does.
+fn is_within_range(node: &Tree, operators: &BTreeMap<u32, String>) -> bool {
+    measure_bits(node, operators)
+        .zip(get_type_bits(node))
+        .is_some_and(|(bits, type_bits)| bits < type_bits)
 }
 
 /// The OID of the type of the expression `node`. An unknown kind of node counts as `jsonb`, whose casts can fail.

@@ -6,6 +6,7 @@
 mod calls;
 mod dependencies;
 mod guards;
+mod prefilter_conditions;
 mod prefilters;
 mod renewal;
 mod resolution;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use sqlparser::tokenizer::Token;
 
 pub use self::dependencies::Dependencies;
+use self::prefilters::Prefilters;
 pub use self::renewal::{Renewal, renew_executable};
 pub(crate) use self::resolution::{ResolvedStatement, resolve_query};
 use self::translation::{Context, Translator, create_block};
@@ -43,9 +45,12 @@ pub struct ExecutableQuery {
     /// It takes the plan's first `parameter_count` parameters as texts, and returns the plan's result columns. If the
     /// query has a LIMIT, it returns one more row, and that limit as a further column.
     pub sql: String,
-    /// It equals `sql` and is slower, but overflows on no row that a join with a claim excludes.
+    /// It equals `sql` and is slower, but fails on no row that a join with a claim excludes.
     #[serde(default)]
     pub prefiltered_sql: Option<String>,
+    /// That one runs as the nodes' role, because no policy applies, and the query's role may not read a view's tables.
+    #[serde(default)]
+    pub is_prefiltered_without_role: bool,
     pub parameter_count: usize,
     /// The name and the value of each setting that the result can depend on.
     pub settings: Vec<(String, String)>,
@@ -158,14 +163,16 @@ fn compile_statement<'a>(
     }
     let mut origins = list_origins(&translator, &values, &result_columns);
     origins.retain(|_| !translator.effects.has_grouping_sets);
-    let failure_check = translator.check_failures(annotations, &root);
+    let failures = translator.list_exposed_failures(annotations);
     let sql = guards::defer_conditions(&resolved.sql, query, &translator.guards.is_deferred)
         .ok_or_else(|| translator.refuse_form())?;
-    let prefiltered_sql =
-        translator.create_prefilters(&root, statement_parameters.len()).map(|prefilters| {
-            let select = create_executable_sql(resolved, &prefilters.replace_names(&sql), &indexes);
-            format!("{} {select}", cast_placeholders(resolved, &prefilters.format_clause()))
-        });
+    let format_statement = |prefilters: &Prefilters| {
+        let select = create_executable_sql(resolved, &prefilters.replace_names(&sql), &indexes);
+        format!("{} {select}", cast_placeholders(resolved, &prefilters.format_clause()))
+    };
+    let prefiltered = translator
+        .check_failures(&failures, &root)
+        .and_then(|()| translator.create_prefiltered_statement(&root, &failures, format_statement));
     let mut dependencies = resolved.dependencies.clone();
     dependencies.retain_columns(translator.used_columns.iter().flat_map(|(&relation, columns)| {
         let table = translator.relations[relation].table;
@@ -202,7 +209,7 @@ fn compile_statement<'a>(
     access.claims = claims.map(|(index, item)| (index, item.name.to_string())).collect();
     access.policy_claims = &effects.policy_claims;
     check_resolved_access(&access, &statement, &derived_relations, references)?;
-    failure_check?;
+    let prefiltered = prefiltered?;
 
     let views = resolved.relations.values().filter(|relation| relation.view.is_some());
     let reexecution = Reexecution {
@@ -216,7 +223,8 @@ fn compile_statement<'a>(
     };
     let executable = ExecutableQuery {
         sql: create_executable_sql(resolved, &sql, &indexes),
-        prefiltered_sql,
+        is_prefiltered_without_role: prefiltered.as_ref().is_some_and(|item| item.omits_role),
+        prefiltered_sql: prefiltered.map(|item| item.sql),
         parameter_count: statement_parameters.len(),
         settings: resolved.settings.clone(),
         dependencies,

@@ -1,17 +1,57 @@
-//! Builds the statement that runs after an overflow, which may have been on a row that the token may not read.
+//! Builds the statement that runs after an error, which may have been on a row that the token may not read.
 //!
-//! A materialized WITH query takes the place of each table on which a condition can overflow. It has only the rows that
-//! the statement's equalities connect with a claim. No other row changes the result. The views are inlined, so that they read it too.
+//! A materialized WITH query takes the place of each table for which `prefilter_conditions` has a condition. No other row
+//! changes the result. The views are inlined, so that they read it too. A query is refused if a table needs one and has none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_plan::{ColumnRef, Expr, QualifiedName, Type, quote_identifier};
+use muster_plan::{Expr, QualifiedName, Type, quote_identifier};
 use sqlparser::tokenizer::Token;
 
+use super::guards::Failure;
+use super::prefilter_conditions::format_prefilter;
+use super::resolution::ResolvedRelation;
 use super::translation::Translator;
-use super::values::PADDED_TYPE;
+use super::tree::Tree;
 use crate::binder::Block;
+use crate::diagnostic::Result;
 use crate::source::{fold_identifier, tokenize};
+
+/// What the prefilters need to know about the text of the statement and its views.
+#[derive(Default)]
+pub(super) struct TextFacts<'t> {
+    /// By relation: the tables that it names, unlike those of functions and policies.
+    pub tables: BTreeMap<usize, &'t ResolvedRelation>,
+    pub views: Vec<&'t ResolvedRelation>,
+    /// Each cast of a claim, with its type if that is built in and has no modifier.
+    casts: Vec<(Expr, Option<Type>)>,
+    pub has_collate_clause: bool,
+}
+
+impl TextFacts<'_> {
+    /// `expr` is the translation of the cast `node`, which lacks its type.
+    pub fn add_cast(&mut self, expr: &Expr, node: &Tree) {
+        let has_modifier =
+            node.get_list("args").len() > 1 || !matches!(node.get_text("resulttypmod"), "" | "-1");
+        let id = node.get_number("funcresulttype").or(node.get_number("resulttype"));
+        let value_type = id.and_then(|id| Type::from_oid(id, -1)).filter(|_| !has_modifier);
+        self.casts.push((expr.clone(), value_type));
+    }
+
+    /// `None` if casts to different types have the translation `expr`.
+    pub fn find_cast_type(&self, expr: &Expr) -> Option<&Type> {
+        let mut types =
+            self.casts.iter().filter(|cast| cast.0 == *expr).map(|cast| cast.1.as_ref());
+        let first = types.next()?;
+        first.filter(|_| types.all(|other| other == first))
+    }
+}
+
+pub(super) struct PrefilteredStatement {
+    pub sql: String,
+    /// See [`super::ExecutableQuery::is_prefiltered_without_role`].
+    pub omits_role: bool,
+}
 
 /// The WITH queries, each by the name of the table or the view that it replaces.
 pub(super) struct Prefilters(BTreeMap<QualifiedName, String>);
@@ -44,46 +84,108 @@ impl Prefilters {
 }
 
 impl Translator<'_, '_> {
-    /// `None` if no table needs and has a prefilter. The first `parameter_count` parameters have placeholders.
-    pub fn create_prefilters(&self, root: &Block, parameter_count: usize) -> Option<Prefilters> {
-        let exposed = self.guards.overflow_relations.iter();
-        let exposed = exposed.filter(|&&relation| !self.has_own_restriction(relation, root));
-        let names =
-            BTreeSet::from_iter(exposed.map(|&relation| &self.relations[relation].table.name));
-        let create_query = |name: &QualifiedName| {
-            let relations = self
-                .used_columns
-                .keys()
-                .filter(|&&index| self.relations[index].table.name == *name);
-            let conditions = relations.map(|&relation| {
-                let conjuncts = self.list_assumed_conjuncts(relation, root);
-                let mut search = Search {
-                    translator: self,
-                    conjuncts,
-                    parameter_count,
-                    visited: BTreeSet::new(),
-                };
-                search.format_restriction(relation, "own")
-            });
-            let condition = conditions.collect::<Option<Vec<_>>>()?.join(" OR ");
-            let sql =
-                format!("MATERIALIZED (SELECT * FROM {} AS own WHERE {condition})", name.to_sql());
-            Some((name.clone(), sql))
+    /// Refuses one of `failures` that needs a prefilter and can have none. `format_statement` gives the statement's SQL.
+    pub fn create_prefiltered_statement(
+        &self,
+        root: &Block,
+        failures: &[&Failure],
+        format_statement: impl Fn(&Prefilters) -> String,
+    ) -> Result<Option<PrefilteredStatement>> {
+        let get_name = |relation: usize| &self.relations[relation].table.name;
+        let unguarded =
+            Vec::from_iter(failures.iter().copied().filter(|item| !self.follows_claim(item, root)));
+        let refuse = |failure: &Failure, cause: &str| {
+            let message = format!(
+                "{}, and no node can exclude such rows first, because {cause}",
+                self.format_failure(failure)
+            );
+            let fix = "use its result only in the outermost WHERE or select list, compute with integers that are cast to \
+                       numeric, or equate a column of that table with an :auth_ parameter beside it";
+            self.refuse(message, fix)
         };
-        let mut prefilters = Prefilters(names.into_iter().filter_map(create_query).collect());
-        // An inlined view would lose its owner's privileges and policies.
-        if prefilters.0.is_empty() || self.has_role {
-            return None;
+        let Some(omits_role) = self.choose_role() else {
+            let cause = "the query has both policies and a view whose tables its role does not read as the view's owner does";
+            return unguarded.first().map_or(Ok(None), |failure| Err(refuse(failure, cause)));
+        };
+        let mut queries = BTreeMap::new();
+        for (&relation, table) in &self.text_facts.tables {
+            let is_readable = !self.has_role || omits_role || table.is_wholly_readable;
+            let is_needed = !self.exempt_relations.contains(&relation)
+                && !self.schema.access.is_public(self.relations[relation].table);
+            let condition = (is_readable && is_needed)
+                .then(|| format_prefilter(self, root, relation))
+                .flatten();
+            let conditions = queries.entry(&table.name).or_insert(Some(Vec::new()));
+            *conditions =
+                conditions.take().zip(condition).map(|(known, own)| [known, vec![own]].concat());
         }
-        let views = self.statement.relations.values();
-        let views =
-            Vec::from_iter(views.filter_map(|view| Some((&view.name, view.view_sql.as_ref()?))));
-        prefilters.0.extend(views.iter().map(|&(name, _)| (name.clone(), String::new())));
-        for (name, sql) in views {
-            let sql = prefilters.replace_names(sql.trim_end_matches(';'));
-            prefilters.0.insert(name.clone(), format!("NOT MATERIALIZED ({sql})"));
+        for failure in &unguarded {
+            if !self.text_facts.tables.contains_key(&failure.relation) {
+                return Err(refuse(failure, "a function reads that table"));
+            } else if queries[get_name(failure.relation)].is_none() {
+                return Err(refuse(
+                    failure,
+                    "no chain of equalities connects each use of that table with a claim",
+                ));
+            }
         }
-        self.are_names_free(&prefilters).then_some(prefilters)
+        // A WITH query has no primary key and no row type, which the statement can need of some tables.
+        let mut cause = String::new();
+        for selection in [None, Some(failures), Some(&unguarded)] {
+            let is_selected = |name| {
+                selection
+                    .is_none_or(|items| items.iter().any(|item| get_name(item.relation) == name))
+            };
+            let selected = queries.iter().filter(|query| is_selected(*query.0));
+            let selected = selected.filter_map(|(&name, conditions)| {
+                let condition = conditions.as_ref()?.join(" OR ");
+                let sql = format!(
+                    "MATERIALIZED (SELECT * FROM {} AS own WHERE {condition})",
+                    name.to_sql()
+                );
+                Some((name.clone(), sql))
+            });
+            let mut prefilters = Prefilters(selected.collect());
+            if prefilters.0.is_empty() {
+                return Ok(None);
+            }
+            self.add_views(&mut prefilters);
+            if !self.are_names_free(&prefilters) {
+                cause = "the query has ONLY, or the same name for two of its tables, views and WITH queries".into();
+                continue;
+            }
+            let sql = format_statement(&prefilters);
+            match self.schema.probes.find_objection(&sql, self.statement.parameter_types.len()) {
+                Some(objection) => {
+                    cause = format!("the query needs the table's key or row type ({objection})")
+                }
+                None => return Ok(Some(PrefilteredStatement { sql, omits_role })),
+            }
+        }
+        unguarded.first().map_or(Ok(None), |failure| Err(refuse(failure, &cause)))
+    }
+
+    /// Whether the statement with inlined views must run without the query's role. `None` if it has other rows either way.
+    fn choose_role(&self) -> Option<bool> {
+        let is_read_alike = |(relation, table): (&usize, &&ResolvedRelation)| {
+            !self.effects.owner_relations.contains(relation)
+                || (table.is_wholly_readable && !self.relations[*relation].table.has_row_security)
+        };
+        if !self.has_role || self.text_facts.tables.iter().all(is_read_alike) {
+            return Some(false);
+        }
+        let has_policies = self.relations.iter().any(|relation| relation.table.has_row_security);
+        (!has_policies && !self.effects.has_declared_call).then_some(true)
+    }
+
+    fn add_views(&self, prefilters: &mut Prefilters) {
+        let views = &self.text_facts.views;
+        prefilters.0.extend(views.iter().map(|view| (view.name.clone(), String::new())));
+        for view in views {
+            let sql = view.view_sql.as_deref().unwrap_or_default().trim_end_matches(';');
+            let sql = format!("NOT MATERIALIZED ({})", prefilters.replace_names(sql));
+            prefilters.0.insert(view.name.clone(), sql);
+        }
     }
 
     /// Whether each name without its schema refers to its WITH query, and to the same rows.
@@ -91,113 +193,18 @@ impl Translator<'_, '_> {
         let names =
             BTreeSet::from_iter(prefilters.0.keys().map(|name| name.name.replace('\\', "")));
         let mut is_free = names.len() == prefilters.0.len();
-        let views = self.statement.relations.values().filter_map(|relation| relation.view.as_ref());
+        let views = self.text_facts.views.iter().filter_map(|relation| relation.view.as_ref());
         for tree in self.statement.trees.iter().chain(views) {
             tree.visit(&mut |node| {
                 let table =
                     node.get_number("relid").and_then(|id| self.statement.relations.get(&id));
-                let has_only = table.is_some_and(|table| table.view.is_none())
-                    && node.get_text("inh") == "false";
+                let has_only = table.is_some_and(|table| {
+                    table.view.is_none() && prefilters.0.contains_key(&table.name)
+                }) && node.get_text("inh") == "false";
                 is_free &=
                     !has_only && !names.contains(&node.get_text("ctename").replace('\\', ""));
             });
         }
         is_free
-    }
-
-    /// The conjuncts without which no row of `relation` matters: those of its block, and of the blocks around that.
-    fn list_assumed_conjuncts<'s>(&'s self, relation: usize, root: &'s Block) -> Vec<&'s Expr> {
-        let blocks = Vec::from_iter(self.blocks.iter().chain([root]));
-        let mut conjuncts = Vec::new();
-        let mut index = blocks.iter().position(|block| block.relations.contains(&relation));
-        // No block is around itself.
-        for _ in &blocks {
-            let Some(inner) = index else { break };
-            conjuncts.extend(&blocks[inner].conjuncts);
-            let has_inner =
-                |conjunct: &Expr| conjunct.contains(|expr| *expr == Expr::Exists(inner));
-            index = blocks.iter().position(|block| block.conjuncts.iter().any(has_inner));
-        }
-        let subqueries = conjuncts.iter().filter_map(|conjunct| match conjunct {
-            Expr::Exists(block) => Some(&self.blocks[*block].conjuncts),
-            _ => None,
-        });
-        let required = Vec::from_iter(subqueries.flatten());
-        [conjuncts, required].concat()
-    }
-}
-
-/// Follows the equalities from one relation to the claims.
-struct Search<'s, 'a, 't> {
-    translator: &'s Translator<'a, 't>,
-    conjuncts: Vec<&'s Expr>,
-    parameter_count: usize,
-    visited: BTreeSet<usize>,
-}
-
-impl Search<'_, '_, '_> {
-    /// A condition on the row `alias` of `relation`. `None` if no equality leads to a claim.
-    fn format_restriction(&mut self, relation: usize, alias: &str) -> Option<String> {
-        let relations = &self.translator.relations;
-        self.visited.insert(relation);
-        let (mut conditions, mut joins) = (Vec::new(), BTreeMap::<usize, Vec<String>>::new());
-        for conjunct in
-            self.conjuncts.iter().copied().chain(relations[relation].left_join.iter().flatten())
-        {
-            let sides = match conjunct {
-                Expr::Compare { comparison, .. } | Expr::CompareArray { comparison, .. }
-                    if comparison.operand_type == PADDED_TYPE =>
-                {
-                    continue;
-                }
-                Expr::CompareArray { left, array, .. } => vec![(&**left, &**array)],
-                _ => conjunct.iter_equal_sides().collect(),
-            };
-            let quantifier = if matches!(conjunct, Expr::CompareArray { .. }) { "ANY" } else { "" };
-            for (own, other) in sides {
-                let Expr::Column(own) = *own else { continue };
-                let Some(name) = self.format_column(own).filter(|_| own.source == relation) else {
-                    continue;
-                };
-                let comparison = format!("{alias}.{name} OPERATOR(pg_catalog.=) {quantifier}");
-                match *other {
-                    Expr::Parameter(index)
-                        if index < self.parameter_count
-                            && self.translator.parameters[index].is_claim =>
-                    {
-                        conditions.push(format!("{comparison}(${})", index + 1));
-                    }
-                    Expr::Column(other) => {
-                        let equality = self
-                            .format_column(other)
-                            .map(|name| format!("{comparison}(row_{}.{name})", other.source));
-                        equality.into_iter().for_each(|equality| {
-                            joins.entry(other.source).or_default().push(equality)
-                        });
-                    }
-                    _ => {}
-                }
-            }
-        }
-        for (other, equalities) in joins {
-            let other_alias = format!("row_{other}");
-            if !self.visited.contains(&other)
-                && let Some(restriction) = self.format_restriction(other, &other_alias)
-            {
-                let (table, equalities) =
-                    (relations[other].table.name.to_sql(), equalities.join(" AND "));
-                conditions.push(format!("EXISTS (SELECT FROM {table} AS {other_alias} WHERE {equalities} AND {restriction})"));
-            }
-        }
-        (!conditions.is_empty()).then(|| conditions.join(" AND "))
-    }
-
-    /// `None` for a column of a derived relation, and of a type whose `=` may not be the statement's.
-    fn format_column(&self, column: ColumnRef) -> Option<String> {
-        self.translator.used_columns.get(&column.source)?;
-        let schema = &self.translator.relations[column.source].table.columns[column.column];
-        let value_type = schema.value_type.as_ref()?;
-        (value_type.is_integer() || matches!(value_type, Type::Text(_) | Type::Uuid))
-            .then(|| quote_identifier(&schema.name))
     }
 }

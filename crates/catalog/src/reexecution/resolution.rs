@@ -32,14 +32,16 @@ const VOLATILITY_SQL: &str = "greatest(p.provolatile::text, (
 const JSON_CAST_SQL: &str = "(
     SELECT min(cast_function.proname::text) FROM pg_cast JOIN pg_proc AS cast_function ON cast_function.oid = castfunc
     WHERE castsource >= 16384 AND casttarget = 'json'::regtype AND cast_function.provolatile <> 'i')";
-const IS_INVOKER_SQL: &str = "EXISTS (
-    SELECT FROM pg_options_to_table(reloptions) WHERE CASE option_name WHEN 'security_invoker' THEN option_value::boolean END)";
+const HAS_OPTION_SQL: &str = "EXISTS (
+    SELECT FROM pg_options_to_table(reloptions) WHERE CASE option_name WHEN '{name}' THEN option_value::boolean END)";
 const RELATIONS_SQL: &str = "
     SELECT c.oid, nspname::text, relname::text,
            ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum) AS column_names,
            (SELECT ev_action::text FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '1' AND relkind = 'v') AS view,
            CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END AS view_sql,
            {is_invoker} AS is_invoker, relowner,
+           {is_barrier} AS is_barrier,
+           (has_table_privilege(r.oid, c.oid, 'SELECT') AND has_schema_privilege(r.oid, n.oid, 'USAGE')) IS TRUE AS is_wholly_readable,
            ({has_policies}) IS TRUE AS has_policies, has_any_column_privilege(r.oid, c.oid, 'SELECT') IS TRUE AS is_readable,
            ARRAY(SELECT polqual::text {policies} AND polpermissive ORDER BY polname) AS permissive_policies,
            ARRAY(SELECT polqual::text {policies} AND NOT polpermissive ORDER BY polname) AS restrictive_policies
@@ -93,12 +95,14 @@ pub(super) struct ResolvedRelation {
     pub view_sql: Option<String>,
     /// It is a view whose tables are read with the privileges and policies of the current role.
     pub is_invoker: bool,
+    pub is_barrier: bool,
     pub owner_id: u32,
     /// By the owner of a view or a function of the statement: the policies that apply to that role.
     pub owner_policies: BTreeMap<u32, Vec<Tree>>,
-    /// These four are for the query's role.
+    /// These five are for the query's role.
     pub has_policies: bool,
     pub is_readable: bool,
+    pub is_wholly_readable: bool,
     pub permissive_policies: Vec<Tree>,
     pub restrictive_policies: Vec<Tree>,
 }
@@ -126,7 +130,8 @@ pub(super) struct ResolvedFunction {
 pub(super) fn expand_sql(sql: &str) -> String {
     sql.replace("{has_policies}", HAS_POLICIES_SQL)
         .replace("{policies}", POLICIES_SQL)
-        .replace("{is_invoker}", IS_INVOKER_SQL)
+        .replace("{is_invoker}", &HAS_OPTION_SQL.replace("{name}", "security_invoker"))
+        .replace("{is_barrier}", &HAS_OPTION_SQL.replace("{name}", "security_barrier"))
         .replace("{volatility}", VOLATILITY_SQL)
         .replace("{json_cast}", JSON_CAST_SQL)
 }
@@ -336,6 +341,8 @@ impl ResolvedStatement {
                 owner_id: row.get("relowner"),
                 owner_policies: BTreeMap::new(),
                 has_policies: row.get("has_policies"),
+                is_barrier: row.get("is_barrier"),
+                is_wholly_readable: row.get("is_wholly_readable"),
                 is_readable: row.get("is_readable"),
                 permissive_policies,
                 restrictive_policies,

@@ -10,7 +10,8 @@ use std::rc::Rc;
 
 use muster_plan::{ColumnRef, Expr, Type};
 
-use super::guards::Guards;
+use super::guards::{Guards, is_conjunction};
+use super::prefilters::TextFacts;
 use super::resolution::{ResolvedRelation, ResolvedStatement};
 use super::tree::Tree;
 use super::values::Value;
@@ -59,6 +60,7 @@ pub(super) struct Translator<'a, 't> {
     pub used_columns: BTreeMap<usize, BTreeSet<usize>>,
     pub effects: Effects<'a>,
     pub guards: Guards,
+    pub text_facts: TextFacts<'t>,
     /// Each recursive WITH query that is being translated, with the columns of its earlier rows.
     recursions: Vec<(&'t Tree, Vec<Value>)>,
     pub(super) set_operations: Vec<super::set_operations::SetOperation>,
@@ -106,6 +108,7 @@ pub(super) struct Context {
     /// The tables are read as this owner of a view, or else as this owner of a function.
     pub view_owner_id: Option<u32>,
     pub function_owner_id: Option<u32>,
+    pub is_in_function: bool,
     pub is_in_text_body: bool,
     pub is_in_policy: bool,
 }
@@ -114,6 +117,8 @@ struct Entry {
     columns: Vec<Value>,
     /// Present for a table.
     relation: Option<usize>,
+    /// PostgreSQL can compute the columns that the query reads before it joins the entry.
+    is_early: bool,
 }
 
 impl<'t> Scope<'t> {
@@ -128,6 +133,16 @@ impl<'t> Scope<'t> {
     pub fn find_range_entry(&self, index: usize) -> Option<&'t Tree> {
         self.query.get_list("rtable").get(index.checked_sub(1)?)
     }
+}
+
+/// Whether a conjunct of the HAVING clause `node` has no aggregate, so that PostgreSQL moves it to WHERE.
+fn has_row_condition(node: &Tree) -> bool {
+    if is_conjunction(node) {
+        return node.get_list("args").iter().any(has_row_condition);
+    }
+    let mut has_aggregate = false;
+    node.visit(&mut |inner| has_aggregate |= inner.get_kind() == "AGGREF");
+    !has_aggregate
 }
 
 pub(super) fn create_block() -> Block {
@@ -155,6 +170,7 @@ impl<'a, 't> Translator<'a, 't> {
             used_columns: BTreeMap::new(),
             effects: Effects::default(),
             guards: Guards::default(),
+            text_facts: TextFacts::default(),
             recursions: Vec::new(),
             set_operations: Vec::new(),
             step_count: 0,
@@ -234,7 +250,10 @@ impl<'a, 't> Translator<'a, 't> {
                 first = first.get_field("larg");
             }
             let index = first.get_number("rtindex").ok_or_else(|| self.refuse_form())?;
-            scope.entries.borrow_mut().insert(index, Entry { columns, relation: None });
+            scope
+                .entries
+                .borrow_mut()
+                .insert(index, Entry { columns, relation: None, is_early: false });
         } else {
             self.add_from_item(query.get_field("jointree"), scope, &mut own_block)?;
         }
@@ -249,10 +268,14 @@ impl<'a, 't> Translator<'a, 't> {
         // These clauses, and those that another version of PostgreSQL adds, can have subqueries and calls.
         let known_fields = ["cteList", "rtable", "jointree", "targetList", "setOperations"];
         let mut unselected_values = Vec::new();
-        for (_, clause) in
+        for (name, clause) in
             query.iter_fields().filter(|field| !known_fields.contains(&field.0.as_str()))
         {
-            unselected_values.push(self.translate_value(clause, scope, block)?);
+            let value = self.translate_value(clause, scope, block)?;
+            if name == "havingQual" && has_row_condition(clause) {
+                self.expose_early_column(&value, scope);
+            }
+            unselected_values.push(value);
         }
         let (mut columns, mut copies) = (Vec::new(), BTreeMap::new());
         for target in query.get_list("targetList") {
@@ -384,11 +407,10 @@ impl<'a, 't> Translator<'a, 't> {
             self.nest_block(side, block);
         }
         let mut entries = scope.entries.borrow_mut();
-        let optional_entries =
-            entries.iter_mut().filter(|(index, _)| !earlier_indexes.contains(index));
-        optional_entries
-            .flat_map(|(_, entry)| &mut entry.columns)
-            .for_each(Value::extend_with_null);
+        for (_, entry) in entries.iter_mut().filter(|(index, _)| !earlier_indexes.contains(index)) {
+            entry.is_early = true;
+            entry.columns.iter_mut().for_each(Value::extend_with_null);
+        }
         Ok(())
     }
 
@@ -421,7 +443,11 @@ impl<'a, 't> Translator<'a, 't> {
             }
             _ => return Err(self.refuse_form()),
         };
-        Ok(Entry { columns, relation: None })
+        // It runs for the rows of the items that it names, which need not be joined with the others yet.
+        if entry.is_true("lateral") {
+            self.expose_early_column(&Value::combine(&columns), scope);
+        }
+        Ok(Entry { columns, relation: None, is_early: false })
     }
 
     fn add_common_table(
@@ -446,7 +472,7 @@ impl<'a, 't> Translator<'a, 't> {
                 .map(|recursion| recursion.1.clone())
                 .ok_or_else(|| self.refuse_form());
         }
-        let conjunct_count = block.conjuncts.len();
+        let (conjunct_count, start) = (block.conjuncts.len(), self.get_start());
         let columns = self.add_query(query, Some(&owner), &owner.context, block)?;
         let is_inlined = match definition.get_text("ctematerialized") {
             DEFAULT_MATERIALIZATION => definition.get_text("cterefcount") == "1",
@@ -454,7 +480,11 @@ impl<'a, 't> Translator<'a, 't> {
         };
         if !is_inlined {
             let own_scope = Scope::new(query, None, owner.context.clone());
-            self.expose_subquery(&columns, &block.conjuncts[conjunct_count..], &own_scope);
+            let conjuncts = &block.conjuncts[conjunct_count..];
+            self.expose_subquery(&columns, conjuncts, &own_scope);
+            if !self.has_claim_on_rows(conjuncts) {
+                self.separate_subquery(start);
+            }
         }
         Ok(columns)
     }
@@ -485,6 +515,7 @@ impl<'a, 't> Translator<'a, 't> {
         }
         let context = &scope.context;
         let owner_id = context.view_owner_id.or(context.function_owner_id);
+        let is_named = !context.is_in_function && !context.is_in_policy;
         let is_read_by_role = self.has_role && owner_id.is_none();
         if is_read_by_role && !resolved.is_readable {
             let message = format!("the query's role has no privilege to read {}", resolved.name);
@@ -495,13 +526,16 @@ impl<'a, 't> Translator<'a, 't> {
         if let Some(view) = &resolved.view {
             let view_owner_id = (!resolved.is_invoker).then_some(resolved.owner_id);
             let context = Context { view_owner_id, is_in_text_body: false, ..context.clone() };
-            return Ok(Entry { columns: self.add_view(view, &context, block)?, relation: None });
+            self.text_facts.views.extend(is_named.then_some(resolved));
+            let columns = self.add_view(view, &context, block)?;
+            return Ok(Entry { columns, relation: None, is_early: resolved.is_barrier });
         }
         let table = self.find_streamed_table(&resolved.name)?;
         let alias = entry.get_field("eref").get_text("aliasname").replace('\\', "");
         let relation = self.relations.len();
         self.relations.push(Relation { table, alias, line: self.line, left_join: None });
         self.used_columns.insert(relation, BTreeSet::new());
+        self.text_facts.tables.extend(is_named.then_some((relation, resolved)));
         self.exempt_relations.extend(context.is_in_policy.then_some(relation));
         self.effects.owner_relations.extend((!is_read_by_role).then_some(relation));
         block.relations.push(relation);
@@ -516,10 +550,10 @@ impl<'a, 't> Translator<'a, 't> {
         let policy_context =
             Context { is_in_policy: true, is_in_text_body: false, ..context.clone() };
         let policy_scope = Scope::new(&Tree::Null, None, policy_context);
-        policy_scope
-            .entries
-            .borrow_mut()
-            .insert(1, Entry { columns: columns.clone(), relation: Some(relation) });
+        policy_scope.entries.borrow_mut().insert(
+            1,
+            Entry { columns: columns.clone(), relation: Some(relation), is_early: false },
+        );
         if is_read_by_role && table.has_row_security {
             self.add_policies(relation, resolved, &policy_scope, block)?;
         }
@@ -528,7 +562,7 @@ impl<'a, 't> Translator<'a, 't> {
         let owner_policies = owner_id.and_then(|id| resolved.owner_policies.get(&id));
         self.translate_list(owner_policies.into_iter().flatten(), &policy_scope, block, &[])?;
         self.effects.claim_read_count = claim_read_count;
-        Ok(Entry { columns, relation: Some(relation) })
+        Ok(Entry { columns, relation: Some(relation), is_early: false })
     }
 
     /// Like [`Self::add_query`]. A role in the view grants only the view's own tables.
@@ -645,12 +679,16 @@ impl<'a, 't> Translator<'a, 't> {
             );
         }
         let entries = owner.entries.borrow();
-        let Entry { columns, relation } = entries.get(&index).ok_or_else(|| self.refuse_form())?;
+        let Entry { columns, relation, is_early } =
+            entries.get(&index).ok_or_else(|| self.refuse_form())?;
         let value = match column_index {
             // SEARCH and CYCLE add columns to a WITH query.
             Some(index) => columns.get(index).cloned().unwrap_or_else(|| Value::combine(columns)),
             None => Value { fields: columns.clone(), ..Value::combine(columns) },
         };
+        if *is_early {
+            self.expose_early_column(&value, scope);
+        }
         if let Some(used) = relation.and_then(|relation| self.used_columns.get_mut(&relation)) {
             let columns = value.fields.iter().chain([&value]).filter_map(Value::find_column);
             used.extend(columns.map(|column| column.column));

@@ -212,15 +212,19 @@ impl<'t> Translator<'_, 't> {
                     .and_then(|number| values.get(number.checked_sub(1)?));
                 return value.cloned().ok_or_else(|| self.refuse_form());
             }
+            "COLLATEEXPR" => self.text_facts.has_collate_clause = true,
             "COERCEVIAIO" => self.effects.reads_clock |= may_parse_clock(node, "resulttype"),
             "CONST" if !node.is_true("constisnull") => {
                 // PostgreSQL parses the literals of a text body at each call.
                 self.effects.reads_clock |=
                     scope.context.is_in_text_body && may_parse_clock(node, "consttype");
                 // Only equal constants have equal texts.
-                let text = format!("{:?}", node.get_field("constvalue"));
+                let (text, value_type) = match node.read_text_constant() {
+                    Some(text) => (text, Type::Text(None)),
+                    None => (format!("{:?}", node.get_field("constvalue")), Type::Bytes),
+                };
                 let expr =
-                    Expr::Literal(muster_plan::Value::Text(text.as_str().into()), Type::Text(None));
+                    Expr::Literal(muster_plan::Value::Text(text.as_str().into()), value_type);
                 return Ok(Value { expr, is_nullable: false, ..Value::create_unknown() });
             }
             "JSONCONSTRUCTOREXPR" | "JSONEXPR" if self.statement.mutable_json_cast.is_some() => {
@@ -289,6 +293,7 @@ impl<'t> Translator<'_, 't> {
                     from: Type::Int4,
                     to: Type::Int8,
                 };
+                self.text_facts.add_cast(&expr, node);
                 Value { expr, ..operand.clone() }
             }
             ("FIELDSELECT", [row]) => {
@@ -304,6 +309,21 @@ impl<'t> Translator<'_, 't> {
         })
     }
 
+    fn add_sublink(
+        &mut self,
+        node: &'t Tree,
+        scope: &Rc<Scope<'t>>,
+        block: &mut Block,
+    ) -> Result<Vec<Value>> {
+        let (query, start) = (node.get_field("subselect"), self.get_start());
+        let columns = self.add_query(query, Some(scope), &scope.context, block)?;
+        // PostgreSQL drops that LIMIT, and can then run the subquery as a join.
+        if node.get_text("subLinkType") == EXISTS_SUBLINK && query.has_field("limitCount") {
+            self.separate_subquery(start);
+        }
+        Ok(columns)
+    }
+
     fn translate_subquery(
         &mut self,
         node: &'t Tree,
@@ -311,10 +331,12 @@ impl<'t> Translator<'_, 't> {
         outer: &mut Block,
     ) -> Result<Value> {
         let (mut block, start) = (create_block(), self.get_start());
-        let mut columns =
-            self.add_query(node.get_field("subselect"), Some(scope), &scope.context, &mut block)?;
+        let mut columns = self.add_sublink(node, scope, &mut block)?;
         if matches!(node.get_text("subLinkType"), SCALAR_SUBLINK | ARRAY_SUBLINK) {
             self.isolate_subquery(start, &block.conjuncts, &mut columns);
+        }
+        if let (SCALAR_SUBLINK, [column]) = (node.get_text("subLinkType"), columns.as_mut_slice()) {
+            self.add_row_count_failures(node.get_field("subselect"), &block, column);
         }
         let has_rows = !block.relations.is_empty() || !block.conjuncts.is_empty();
         self.nest_block(block, outer);
@@ -399,12 +421,7 @@ impl<'t> Translator<'_, 't> {
                 if matches!(node.get_text("subLinkType"), EXISTS_SUBLINK | ANY_SUBLINK) =>
             {
                 let mut inner = create_block();
-                let columns = self.add_query(
-                    node.get_field("subselect"),
-                    Some(scope),
-                    &scope.context,
-                    &mut inner,
-                )?;
+                let columns = self.add_sublink(node, scope, &mut inner)?;
                 let test = self.translate_condition(
                     node.get_field("testexpr"),
                     scope,
