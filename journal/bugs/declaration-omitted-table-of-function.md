@@ -11,7 +11,8 @@ statement reads too has a lock in any case.
 
 **Cost.** Two scans of `pg_class` per run of a query that calls a declared function.
 
-**Open** for a table that the statement reads too. Neither locks nor counts say who has scanned it. Following all rows of every table of such a query would run
-all its views at each change, also for a function that truly reads nothing.
+For a table that the statement reads too, neither locks nor counts say who has scanned it. A query with a declared call therefore follows all rows and columns of its own tables.
+That runs all its views at each change, within the budget, also for a function that truly reads nothing. `IMMUTABLE` or `LANGUAGE sql` avoids it. The counts of a second run under
+`EXPLAIN ANALYZE` could attribute the scans, but the planner and array keys add scans of their own, so that was not built.
 
-**Test.** `rolled_back_read_of_undeclared_table.py`. `undeclared_read_of_query_table_is_missed.py` is expected to fail.
+**Test.** `rolled_back_read_of_undeclared_table.py` and `undeclared_read_of_query_table_is_missed.py`.

@@ -24,4 +24,4 @@ def check(cluster, has_trigger):
         require_promise(result["status"] == "error" or result["rows"][0]["top_price"] == price, f"the result is outdated: {result}")
 
 
-run_reproducer(check, known_failure="the result is outdated")
+run_reproducer(check)

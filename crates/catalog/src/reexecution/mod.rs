@@ -355,6 +355,11 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
     for block in translator.blocks.iter().chain([root]) {
         for &index in &block.relations {
             let relation = &translator.relations[index];
+            // Neither locks nor counters show whether a function has read a table that the statement reads too.
+            if translator.effects.has_declared_call {
+                reads.insert(create_whole_read(&relation.table.name));
+                continue;
+            }
             let columns = Vec::from_iter(
                 translator.used_columns[&index].iter().map(|&item| &relation.table.columns[item]),
             );
