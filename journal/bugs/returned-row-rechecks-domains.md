@@ -6,8 +6,8 @@ Found by an independent test, by a model. An old value under a `NOT VALID` const
 
 [The row passes through a setting](returning-read-a-later-state.md) as text, and the cast back checks each column's domain.
 
-## State
+## Fix
 
-Open. Passing only the returned columns needs their present base types, which a mutation's function does not have. The change stays, because the bug that it fixed stored wrong values without a report.
+If the table has a column of a domain or a composite type, the parts run [combined as one statement](../with-clauses.md#combined-parts), which passes the row itself. Such a mutation is planned at each write.
 
-Tests: `with_query_rechecks_domain_of_other_column.py`, which is expected to fail.
+Tests: `with_query_rechecks_domain_of_other_column.py`.

@@ -8,13 +8,10 @@ A WITH query that changes rows runs as a statement of its own.
 
 ## Fix
 
-`muster check` reads the triggers from `pg_trigger`. It refuses any statement after a WITH query that can fire an AFTER trigger that is not deferred, also through a cascade
-or on a partition. An `UPDATE OF` trigger counts only if the query names one of its columns. Running the statement as written was not built: [the options](../with-clauses.md).
+`muster check` first refused such a statement. That also refused a trigger that only writes a log, and missed one that is created after the deployment.
 
-The cost is the refusal of a statement whose trigger only writes a log. As separate statements, it does what it did before.
+A mutation's state now says whether a WITH query can fire an AFTER trigger. The parts then run [combined as one statement](../with-clauses.md#combined-parts), so PostgreSQL orders the triggers. The refusal is gone.
 
-## Open
+Such a mutation is planned at each write. An application that relied on the earlier order needs separate statements.
 
-A trigger that is created after the deployment runs early, until the next deployment refuses the statement.
-
-Tests: `with_query_fires_trigger_early.py`, `statement_is_refused_after_a_with_query_that_can_fire_an_after_trigger`, and `with_query_fires_later_trigger_early.py`, which is expected to fail.
+Tests: `with_query_fires_trigger_early.py`, `with_query_fires_later_trigger_early.py`, `combined_statement_cases.py` and `generated_statement_cases.py`.

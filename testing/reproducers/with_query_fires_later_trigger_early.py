@@ -11,4 +11,4 @@ def check(cluster, has_trigger):
     return check_line_count(cluster, is_deferred=not has_trigger, is_created_later=True)
 
 
-run_reproducer(check, known_failure="the database has '0 lines'")
+run_reproducer(check)

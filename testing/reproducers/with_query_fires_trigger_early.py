@@ -1,4 +1,4 @@
-"""MU1: the AFTER trigger of a WITH query runs after the rest of its statement, as in psql, or the statement is refused.
+"""MU1: the AFTER trigger of a WITH query runs after the rest of its statement, as in psql.
 
 The trigger stores the number of an order's lines, which the rest of the statement inserts. Control: the trigger is deferred.
 """

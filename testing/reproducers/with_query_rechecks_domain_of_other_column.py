@@ -1,7 +1,6 @@
-"""A WITH query that updates a row does what it does in psql (P1, WR7). It did on 0.4.0.
+"""P1, WR7: a WITH query updates a row with an old value under a NOT VALID constraint of a domain, as it does in psql.
 
-Its whole row passes through a setting as text (returned_rows.rs), and the cast back checks the domain of every column, also of one that is
-neither assigned nor returned. An old value under a NOT VALID constraint rejects the write as 23514. Control: the old value is valid.
+The statement neither assigns nor returns that column. Control: the old value is valid.
 """
 
 from access_support import wait_for_verdicts
@@ -30,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(codes == [], f"a write that psql applies is rejected: {codes}")
 
 
-run_reproducer(check, known_failure="is rejected")
+run_reproducer(check)

@@ -1,5 +1,6 @@
 """An order whose AFTER trigger stores the number of its lines, and a statement that inserts it in a WITH query, and then a line."""
 
+from harness import require_promise
 from writes_finds_support import check_same_effect
 
 SCHEMA = """
@@ -18,4 +19,5 @@ STATE_SQL = "SET CONSTRAINTS ALL IMMEDIATE; SELECT line_count || ' lines' FROM o
 def check_line_count(cluster, is_deferred, is_created_later):
     trigger_sql = TRIGGER_SQL.format("DEFERRED" if is_deferred else "IMMEDIATE")
     schema, migration_sql = (SCHEMA, trigger_sql) if is_created_later else (SCHEMA + trigger_sql, None)
-    return check_same_effect(cluster, schema, QUERIES, SQL, {"id": 1, "line_id": 1}, STATE_SQL, migration_sql)
+    refusal = check_same_effect(cluster, schema, QUERIES, SQL, {"id": 1, "line_id": 1}, STATE_SQL, migration_sql)
+    require_promise(not refusal, f"the statement is not deployed {refusal}")

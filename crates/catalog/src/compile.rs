@@ -199,6 +199,11 @@ impl<'a> Compiler<'a> {
             for sql in plan.statements.iter().flat_map(|statement| &statement.executed_sql) {
                 ids.push(hash_bytes(json!((plan.id, sql)).to_string().as_bytes()));
             }
+            let flags =
+                Vec::from_iter(plan.statements.iter().map(|statement| statement.is_continued));
+            if flags.contains(&true) {
+                ids.push(hash_bytes(json!((plan.id, flags)).to_string().as_bytes()));
+            }
             let defaults = Vec::from_iter(
                 plan.statements.iter().flat_map(|statement| &statement.default_assignments),
             );
@@ -523,6 +528,7 @@ impl<'a> Compiler<'a> {
             statement.device_form = None;
             statement.rejection_code = None;
             (statement.returning_clause, statement.executed_sql) = (None, None);
+            (statement.combined_sql, statement.is_continued) = (None, false);
         }
         mutation.plan.id = compute_id(&identity, source.line)?;
         self.add_statements(MUTATIONS_FILE, &definition, &mutation.plan.parameters, "");

@@ -174,7 +174,9 @@ pub(crate) fn compile_mutation<'a>(
     device_form::add_device_forms(schema, definition, subject_parameter, &mut plan)?;
     for ((text, _), statement) in definition.statements.iter().zip(&mut plan.statements) {
         statement.returning_clause = text.returning_clause.clone();
-        statement.executed_sql = returned_rows::create_executed_sql(text);
+        statement.executed_sql = returned_rows::replace_row_clauses(text, |item| &item.setting);
+        statement.combined_sql = returned_rows::replace_row_clauses(text, |item| &item.combined);
+        statement.is_continued = text.is_continued;
     }
     Ok(CompiledMutation { plan, definition: definition.clone(), writes })
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use muster_plan::{Action, Name, QualifiedName, Type};
+use muster_plan::{Name, QualifiedName, Type};
 use serde::{Deserialize, Serialize};
 
 /// SQL cannot spell this name, so no definition can name the table itself.
@@ -110,18 +110,6 @@ pub struct TableSchema {
     /// Those that some rows may violate: they are NOT VALID, or declared on a partition.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unvalidated_foreign_keys: Vec<ForeignKey>,
-    /// The application's AFTER triggers that are not deferred, also those of its partitions and children.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub after_triggers: Vec<TriggerSchema>,
-}
-
-/// One event of a trigger.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TriggerSchema {
-    pub name: String,
-    pub action: Action,
-    /// An update fires it only if it assigns one of these. Empty if any update can.
-    pub columns: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -333,7 +321,6 @@ impl TableSchema {
             indexes: Vec::new(),
             foreign_keys: Vec::new(),
             unvalidated_foreign_keys: Vec::new(),
-            after_triggers: Vec::new(),
         }
     }
 

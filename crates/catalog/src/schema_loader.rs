@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use muster_plan::{Action, EnumType, Name, QualifiedName, SqlCall, Type, has_type_modifier};
+use muster_plan::{EnumType, Name, QualifiedName, SqlCall, Type, has_type_modifier};
 use tokio_postgres::{Client, Error, Row};
 
 use crate::overloads::Overload;
@@ -133,22 +133,6 @@ LATERAL (SELECT array_agg(a.attname::text ORDER BY a.attnum) AS own_columns,
 WHERE k.conrelid = ANY ($1) AND k.contype = 'f'
 ORDER BY k.conname";
 
-// The bits 2 and 64 of tgtype are BEFORE and INSTEAD OF.
-const AFTER_TRIGGERS_SQL: &str = "
-WITH RECURSIVE members (table_oid, member_oid) AS (
-    SELECT id, id FROM unnest($1::oid[]) AS id
-    UNION SELECT table_oid, inhrelid FROM members JOIN pg_inherits ON inhparent = member_oid)
-SELECT DISTINCT table_oid, tgname::text COLLATE \"C\" AS name, tgtype, ARRAY(
-    SELECT unnest(array_agg(attname::text ORDER BY attname)) FROM pg_attribute
-    WHERE attrelid = tgrelid AND attnum = ANY (tgattr) HAVING bool_and(attgenerated = '')) AS columns
-FROM members JOIN pg_trigger ON tgrelid = member_oid JOIN pg_proc p ON p.oid = tgfoid
-JOIN pg_namespace n ON n.oid = p.pronamespace
-WHERE tgtype & 66 = 0 AND NOT tgisinternal AND NOT tginitdeferred AND tgenabled IN ('O', 'A')
-  AND n.nspname <> 'muster'
-ORDER BY 1, 2, 3, 4";
-const TRIGGER_EVENT_BITS: [(Action, i16); 3] =
-    [(Action::Insert, 4), (Action::Delete, 8), (Action::Update, 16)];
-
 // The search path, which lasts for this statement, makes the text the same in every session.
 const POLICIES_SQL: &str = "
 SELECT n.nspname::text AS schema, c.relname::text AS name, p.polpermissive,
@@ -245,17 +229,6 @@ pub async fn load_schema(client: &Client) -> Result<Schema, Error> {
             referenced_table: read_name(&row),
             columns: columns.zip(read_names(&row, "referenced_columns")).collect(),
         });
-    }
-    for row in client.query(AFTER_TRIGGERS_SQL, &[&table_oids]).await? {
-        let Some(table) = tables.get_mut(&row.get("table_oid")) else { continue };
-        let events =
-            TRIGGER_EVENT_BITS.iter().filter(|(_, bit)| row.get::<_, i16>("tgtype") & bit != 0);
-        let create_trigger = |&(action, _)| TriggerSchema {
-            name: row.get("name"),
-            action,
-            columns: row.get("columns"),
-        };
-        table.after_triggers.extend(events.map(create_trigger));
     }
 
     let types = type_rows.iter().filter(|(_, row)| matches!(row.get("kind"), "d" | "e"));
@@ -382,7 +355,6 @@ fn read_table(row: &Row) -> TableSchema {
         indexes: Vec::new(),
         foreign_keys: Vec::new(),
         unvalidated_foreign_keys: Vec::new(),
-        after_triggers: Vec::new(),
     }
 }
 

@@ -54,8 +54,10 @@ pub(crate) struct StatementText {
     pub is_row_required: bool,
     /// See [`muster_plan::Statement::returning_clause`].
     pub returning_clause: Option<String>,
-    /// Each FROM clause in `sql` that stands for the row of such a query, with the one that runs in its place.
-    pub returned_row_clauses: Vec<(String, String)>,
+    /// See [`muster_plan::Statement::is_continued`].
+    pub is_continued: bool,
+    /// Those of the earlier such queries.
+    pub returned_row_clauses: Vec<RowClauses>,
     /// The byte offset of each token in `sql`.
     offsets: Vec<usize>,
 }
@@ -228,6 +230,16 @@ fn find_misread_form(
 /// Folds an unquoted identifier to lower case, as PostgreSQL does in a UTF8 database.
 pub(crate) fn fold_identifier(value: &str, quote_style: Option<char>) -> String {
     if quote_style.is_some() { value.to_owned() } else { value.to_ascii_lowercase() }
+}
+
+/// The FROM and WHERE clauses that select the row of a WITH query.
+#[derive(Clone, Debug)]
+pub(crate) struct RowClauses {
+    /// From its table, for the analyses.
+    pub table: String,
+    pub setting: String,
+    /// From the query itself, under the name that `with_queries.sql` gives it.
+    pub combined: String,
 }
 
 impl StatementText {

@@ -96,6 +96,12 @@ pub struct Statement {
     /// for the analyses. The id does not cover it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub executed_sql: Option<String>,
+    /// Likewise if the parts of its statement with WITH run combined. The id does not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub combined_sql: Option<String>,
+    /// It was a WITH query, and the next statement is a further part of the same statement. The id does not cover it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_continued: bool,
     /// It is a SELECT without a call, which only tests its conditions.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_guard_only: bool,

@@ -203,6 +203,8 @@ impl Statement {
             conflict,
             device_form,
             executed_sql,
+            combined_sql,
+            is_continued: _,
             returning_clause: _,
             action: _,
             default_assignments: _,
@@ -213,7 +215,7 @@ impl Statement {
             rejection_code: _,
             is_guard_only: _,
         } = self;
-        for sql in executed_sql.iter_mut().chain([sql]) {
+        for sql in executed_sql.iter_mut().chain(combined_sql).chain([sql]) {
             for (index, range) in list_placeholders(sql).into_iter().rev() {
                 sql.replace_range(range, &format!("${}", renumber(index) + 1));
             }

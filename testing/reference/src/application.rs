@@ -73,7 +73,6 @@ pub(crate) fn create_table_schema(
             })
             .collect(),
         unvalidated_foreign_keys: Vec::new(),
-        after_triggers: Vec::new(),
     }
 }
 

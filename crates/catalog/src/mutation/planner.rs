@@ -149,6 +149,8 @@ impl BoundStatement<'_> {
             rejection_code: None,
             returning_clause: None,
             executed_sql: None,
+            combined_sql: None,
+            is_continued: false,
             is_guard_only: self.is_guard_only(),
             filter: None,
             conflict: None,

@@ -1,20 +1,18 @@
 //! RETURNING in a mutation. The row of a WITH query reaches the later statements in a setting, so it is the one that
 //! PostgreSQL returns, whatever a trigger does to its key or does to it afterwards. No other RETURNING runs.
+//! If the statements run combined as one, they read it from a WITH query again.
 
 use muster_plan::{QualifiedName, quote_identifier, quote_literal};
 use sqlparser::tokenizer::Token;
 
 use crate::diagnostic::{Problem, Result};
 use crate::schema::Schema;
-use crate::source::{StatementText, fold_identifier};
+use crate::source::{RowClauses, StatementText, fold_identifier};
 
 /// How the row of one WITH query reaches the statements that read it.
 pub(super) struct ReturnedRow {
     pub returning_clause: String,
-    /// The FROM and WHERE clauses that select the row from its table.
-    pub table_clauses: String,
-    /// Those that select it from the setting.
-    pub setting_clauses: String,
+    pub clauses: RowClauses,
 }
 
 impl ReturnedRow {
@@ -30,21 +28,27 @@ impl ReturnedRow {
             returning_clause: format!(
                 "returning pg_catalog.set_config ({setting}, cast (row ({alias}.*) as text), true)"
             ),
-            table_clauses,
-            // The regclass makes PostgreSQL plan the statement again after a change of the table's columns.
-            setting_clauses: format!(
-                "from pg_catalog.unnest (array [ cast (pg_catalog.current_setting ({setting}) as {type_name}) ]) as {alias} \
-                 where {} :: regclass is not null",
-                quote_literal(&type_name)
-            ),
+            clauses: RowClauses {
+                table: table_clauses,
+                // The regclass makes PostgreSQL plan the statement again after a change of the table's columns.
+                setting: format!(
+                    "from pg_catalog.unnest (array [ cast (pg_catalog.current_setting ({setting}) as {type_name}) ]) as {alias} \
+                     where {} :: regclass is not null",
+                    quote_literal(&type_name)
+                ),
+                combined: format!("from muster_rows_{index} as {alias}"),
+            },
         }
     }
 }
 
-/// The value of [`muster_plan::Statement::executed_sql`].
-pub(super) fn create_executed_sql(text: &StatementText) -> Option<String> {
+/// The SQL of `text` with the clauses that `select` chooses for each returned row. `None` if it reads no such row.
+pub(super) fn replace_row_clauses(
+    text: &StatementText,
+    select: fn(&RowClauses) -> &str,
+) -> Option<String> {
     let clauses = text.returned_row_clauses.iter();
-    let sql = clauses.fold(text.sql.clone(), |sql, (table, setting)| sql.replace(table, setting));
+    let sql = clauses.fold(text.sql.clone(), |sql, item| sql.replace(&item.table, select(item)));
     (sql != text.sql).then_some(sql)
 }
 

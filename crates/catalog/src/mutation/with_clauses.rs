@@ -14,7 +14,7 @@ use super::returned_rows::ReturnedRow;
 use super::{bind_statement, is_indirect_relation};
 use crate::binder::{Binder, Mode};
 use crate::diagnostic::{Problem, Result};
-use crate::schema::{Schema, TriggerSchema};
+use crate::schema::Schema;
 use crate::source::{StatementText, fold_identifier, tokenize};
 use crate::syntax::{self, parse_statement, parse_tree};
 
@@ -71,8 +71,6 @@ struct Lowering<'a> {
     inner_names: Vec<String>,
     /// The tables that the WITH queries so far can change, also through foreign keys.
     changed_names: Vec<String>,
-    /// The name of an AFTER trigger that one of those queries can fire, with that of its table.
-    after_trigger: Option<(String, String)>,
     statements: Vec<StatementText>,
 }
 
@@ -134,7 +132,6 @@ pub(super) fn lower_with_clause(
         tables,
         inner_names,
         changed_names,
-        after_trigger: None,
         statements,
     };
     let mut end = start;
@@ -180,7 +177,6 @@ impl Lowering<'_> {
         let (anchor, mut chooses_rows, mut returned_row) = (self.words[end].0.span, false, None);
         let select = if statement.is_some() {
             let target = self.find_target(open + 1..end).map(|target| self.get_name(target));
-            let first_index = self.changed_names.len();
             self.add_changed_table(
                 target.unwrap_or_default(),
                 get_keyword(&body[0].0.token) == Keyword::DELETE,
@@ -189,8 +185,7 @@ impl Lowering<'_> {
                 returned_row = Some(row);
                 select
             });
-            self.add_statement(&body)?;
-            self.after_trigger = self.find_after_trigger(&body, first_index);
+            self.add_statement(&body);
             select
         } else {
             chooses_rows = [Keyword::LIMIT, Keyword::FETCH]
@@ -239,7 +234,8 @@ impl Lowering<'_> {
         let end = (start..self.words.len()).find(|&index| clause_start > 0 && is_conflict(index));
         let end = end.unwrap_or(self.words.len());
         let (rest, _) = self.replace_uses(start..end)?;
-        self.add_statement(&[&self.words[..clause_start], &rest, &self.words[end..]].concat())
+        self.add_statement(&[&self.words[..clause_start], &rest, &self.words[end..]].concat());
+        Ok(())
     }
 
     /// Whether the main statement at `start` can be left out: it selects only names and numbers from the queries that
@@ -276,51 +272,12 @@ impl Lowering<'_> {
         true
     }
 
-    fn add_statement(&mut self, words: &[Word]) -> Result<()> {
+    fn add_statement(&mut self, words: &[Word]) {
         let mut text = StatementText::from_words(words);
-        if let Some((trigger, table)) = &self.after_trigger {
-            let message = format!(
-                "a WITH query can fire the AFTER trigger \"{trigger}\" of {table}, which PostgreSQL would run only after the rest of the statement"
-            );
-            let fix = format!(
-                "{SPLIT_FIX}, so that the trigger runs between them, or make it a deferred constraint trigger"
-            );
-            return Err(Problem::new(text.get_line(0), message, fix));
-        }
         let rows = self.tables.iter().flat_map(|table| &table.returned_row);
-        text.returned_row_clauses
-            .extend(rows.map(|row| (row.table_clauses.clone(), row.setting_clauses.clone())));
+        text.returned_row_clauses.extend(rows.map(|row| row.clauses.clone()));
+        self.statements.last_mut().into_iter().for_each(|last| last.is_continued = true);
         self.statements.push(text);
-        Ok(())
-    }
-
-    /// A trigger that the change `body` can fire. Its target is the changed table at `first_index`, and cascades reach the later ones.
-    fn find_after_trigger(&self, body: &[Word], first_index: usize) -> Option<(String, String)> {
-        let keyword = get_keyword(&body[0].0.token);
-        let is_upsert = body.windows(2).any(|pair| {
-            [0, 1].map(|index| get_keyword(&pair[index].0.token)) == [Keyword::DO, Keyword::UPDATE]
-        });
-        let has_name = |name: &String| {
-            body.iter().any(|(token, _)| {
-                matches!(&token.token, Token::Word(word) if fold_identifier(&word.value, word.quote_style) == *name)
-            })
-        };
-        let can_fire =
-            |TriggerSchema { action, columns, .. }: &TriggerSchema, is_target: bool| match action {
-                Action::Insert => is_target && keyword == Keyword::INSERT,
-                Action::Delete => keyword == Keyword::DELETE,
-                _ if !is_target => is_upsert || keyword != Keyword::INSERT,
-                _ => {
-                    (is_upsert || keyword == Keyword::UPDATE)
-                        && (columns.is_empty() || columns.iter().any(has_name))
-                }
-            };
-        self.changed_names[first_index..].iter().enumerate().find_map(|(index, name)| {
-            let tables = self.schema.tables.iter().filter(|table| *table.name.name == **name);
-            let mut triggers = tables.flat_map(|table| &table.after_triggers);
-            let trigger = triggers.find(|trigger| can_fire(trigger, index == 0))?;
-            Some((trigger.name.clone(), name.clone()))
-        })
     }
 
     /// The words of `range` with a subquery for each use of an earlier query, and the tables that they name.

@@ -125,38 +125,3 @@ async fn view_or_function_after_a_change_in_with_is_refused() {
         assert_eq!(message.contains("without seeing the change"), is_refused, "{sql}: {message}");
     }
 }
-
-#[tokio::test]
-async fn statement_is_refused_after_a_with_query_that_can_fire_an_after_trigger() {
-    let client = create_database(
-        "CREATE TABLE orders (id int PRIMARY KEY, title text, status text);
-         CREATE TABLE lines (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE);
-         CREATE TABLE notes (id int PRIMARY KEY);
-         CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
-         CREATE TRIGGER before BEFORE INSERT OR UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION audit();
-         CREATE CONSTRAINT TRIGGER deferred AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
-         CREATE TRIGGER closure AFTER UPDATE OF status ON orders FOR EACH ROW EXECUTE FUNCTION audit();
-         CREATE TRIGGER removal AFTER DELETE ON lines EXECUTE FUNCTION audit();
-         CREATE TRIGGER last AFTER INSERT ON notes EXECUTE FUNCTION audit();",
-    )
-    .await;
-    let schema = load_schema(&client).await.unwrap();
-    for (change, expected_trigger) in [
-        ("INSERT INTO orders (id, status) VALUES (:id, 'open')", None),
-        ("UPDATE orders SET title = '' WHERE id = :id", None),
-        ("UPDATE orders SET STATUS = '' WHERE id = :id", Some("closure")),
-        (
-            "INSERT INTO orders (id) VALUES (:id) ON CONFLICT (id) DO UPDATE SET status = ''",
-            Some("closure"),
-        ),
-        ("DELETE FROM orders WHERE id = :id", Some("removal")),
-    ] {
-        let sql = format!("WITH changed AS ({change}) INSERT INTO notes (id) VALUES (:id)");
-        let compilation = compile_public(&schema, &sql);
-        let message = String::from_iter(compilation.diagnostics.iter().map(ToString::to_string));
-        let is_expected = expected_trigger.map_or(compilation.catalog.is_some(), |name| {
-            message.contains(&format!("AFTER trigger \"{name}\""))
-        });
-        assert!(is_expected, "{sql}: {message}");
-    }
-}

@@ -174,6 +174,14 @@ BEGIN
         || CASE WHEN written_rows -> 1 IS NULL THEN '{}' ELSE jsonb_build_object('rows ' || prefix, muster.sort_rows(written_rows, '{}')) END;
 END $$;
 
+-- The key of whose values `statement` records a hash, or NULL.
+CREATE OR REPLACE FUNCTION muster.list_returned_key(statement jsonb) RETURNS name[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    names name[] := (SELECT array_agg(own) FROM jsonb_array_elements_text(nullif(statement -> 'returned_key', 'null')) AS own);
+BEGIN
+    RETURN CASE WHEN names IS NOT NULL AND muster.can_return_keys(to_regclass(statement ->> 'table'), names) THEN names END;
+END $$;
+
 -- Has the result of muster.run_mutation. With `records_effects`, it leaves a JSON object in the
 -- setting muster.effects, with each row count, each call, and the values that each statement without a
 -- key has written to each column.
@@ -193,13 +201,22 @@ DECLARE
     returns_rows boolean;
     key_names name[];
     row_hash bigint;
+    combined_texts text[];
+    stop_marker text;
+    -- The results of the parts of a combined statement that are not processed yet.
+    results jsonb := '[]';
 BEGIN
-    SELECT name, statements, parts.* INTO mutation FROM muster.find_mutation(mutation_id), LATERAL (
+    SELECT name, statements, column_lists, parts.* INTO mutation FROM muster.find_mutation(mutation_id), LATERAL (
         SELECT array_agg(muster.format_statement(part, arguments, assumptions, column_lists[number]) ORDER BY number) AS texts,
                array_agg(muster.format_statement(part -> 'source', arguments, assumptions, NULL) ORDER BY number) AS sources,
                array_agg(muster.format_statement(part -> 'key_count', arguments, NULL, NULL) ORDER BY number) AS key_counts
         FROM jsonb_array_elements(statements) WITH ORDINALITY AS s (own, number),
             LATERAL (SELECT CASE WHEN assumptions IS NULL THEN own ELSE own -> 'trial' END) AS p (part)) AS parts;
+    -- In a trial, a later part reads the row of an earlier one from its table.
+    IF assumptions IS NULL AND mutation.statements @? '$[*].combined' THEN
+        stop_marker := gen_random_uuid();
+        combined_texts := muster.format_combined_statements(mutation.statements, mutation.column_lists, arguments, records_effects, stop_marker);
+    END IF;
     IF mutation.statements -> 0 -> 'role' <> 'null' THEN
         IF muster.assume_role(mutation.statements -> 0 -> 'role') IS NULL THEN
             RETURN muster.run_observed_mutation(
@@ -215,11 +232,27 @@ BEGIN
             WHEN 'Call' THEN jsonb_build_array(jsonb_build_object('call', mutation.texts[position])) END;
         returns_rows := records_effects AND statement -> 'has_unknown_targets' = 'true' AND written_rows IS NULL;
         -- The keys are recorded as in returned_keys.rs. A statement under a role has none, and may call no function here.
-        key_names := (SELECT array_agg(own) FROM jsonb_array_elements_text(nullif(statement -> 'returned_key', 'null')) AS own);
-        IF key_names IS NOT NULL THEN
-            key_names := CASE WHEN muster.can_return_keys(to_regclass(statement ->> 'table'), key_names) THEN key_names END;
+        key_names := NULL;
+        IF statement -> 'returned_key' <> 'null' THEN
+            key_names := muster.list_returned_key(statement);
         END IF;
-        IF key_names IS NOT NULL THEN
+        IF combined_texts[position] IS NOT NULL THEN
+            BEGIN
+                EXECUTE combined_texts[position] INTO results;
+            EXCEPTION WHEN invalid_text_representation THEN
+                results := substring(SQLERRM FROM stop_marker || '([][0-9, ]+)');
+                IF results IS NULL THEN
+                    RAISE;
+                END IF;
+            END;
+        END IF;
+        IF results <> '[]' THEN
+            row_count := results #> '{0,0}';
+            written_rows := coalesce(nullif(results #> '{0,1}', 'null'), written_rows);
+            PERFORM set_config('muster.row_hashes', concat(current_setting('muster.row_hashes', true), to_hex((results #>> '{0,2}')::bigint), ' '), true)
+            WHERE key_names IS NOT NULL;
+            results := results - 0;
+        ELSIF key_names IS NOT NULL THEN
             EXECUTE (SELECT format(
                 'WITH muster_rows AS (%s RETURNING %s) SELECT count(*), jsonb_agg(muster_rows.*) FILTER (WHERE $1),
                      bit_xor(hashtextextended(ROW(%s)::text COLLATE "C", 0)) FROM muster_rows',

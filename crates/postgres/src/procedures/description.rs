@@ -190,6 +190,22 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     for key in ["uses", "suffix", "source", "key_count"] {
         description[key] = texts[key].take();
     }
+    if statement.is_continued || index > 0 && plan.statements[index - 1].is_continued {
+        description["combined"] = describe_combined_form(plan, index);
+    }
+    description
+}
+
+/// The statement at `index` as a part of one statement with WITH. See `with_queries.sql`.
+fn describe_combined_form(plan: &MutationPlan, index: usize) -> Json {
+    let (mut combined, statement) = (plan.clone(), &plan.statements[index]);
+    combined.statements[index].sql =
+        statement.combined_sql.as_ref().unwrap_or(&statement.sql).clone();
+    let combined = remove_timestamp_casts(combined);
+    let outline = combined.statements[index].create_outline(&plan.parameters);
+    let mut description = Template::describe(&combined, index, &outline, &[]);
+    description["is_continued"] = statement.is_continued.into();
+    description["is_read"] = statement.returning_clause.is_some().into();
     description
 }
 

@@ -69,7 +69,7 @@ BEGIN
         RETURN '{"change": {"code": "42883", "message": "the mutation is not deployed"}}';
     END IF;
     PERFORM set_config('search_path', mutation.search_path, true);
-    is_outdated := NOT muster.check_argument_types(mutation_id);
+    is_outdated := NOT muster.check_argument_types(mutation_id) OR EXISTS (SELECT FROM muster.list_combined_ranges(mutation.statements));
     FOR index IN 0 .. jsonb_array_length(mutation.statements) - 1 LOOP
         statement := mutation.statements -> index;
         binding := mutation.bindings -> index;
