@@ -45,6 +45,8 @@ DECLARE query queries; new_rows jsonb; BEGIN
         RETURN NEXT jsonb_build_array('state', query.owner_id, query.name, (SELECT version FROM ledgers), new_rows);
     END LOOP; END $$;
 """
+# By how much a write's basis can be older than its device's oldest result.
+BASIS_LAG_MAX_S = 5
 # The mutations whose effect a device may show in each query.
 PREDICTED_MUTATIONS = {query: {name for name, statement in DEVICE_STATEMENTS.items()
                                if any(re.search(rf"\b{table}\b", sql) for table in re.findall(r"(?:UPDATE|INTO|DELETE FROM) (\w+)", statement))}
@@ -122,14 +124,27 @@ class RegionChecker:
                 next((self.versions[item["operation"]] - len(item["calls"]) for item in writes[count:] if item["operation"] in self.versions),
                      len(self.journal)))
 
-    def has_write_of_earlier_process(self, writes: list[dict], index: int) -> bool:
-        """Returns whether such a write was pending when `writes[index]` was made. A reported rejection then counts too, beside a re-executed query."""
+    def find_doubt_start(self, writes: list[dict], index: int) -> float:
+        """Returns the time after which a rejection must have been reported to concern `writes[index]`.
+
+        While a write of an earlier process is pending, that is the time of the write's basis, which is that of the first in a run of pending writes.
+        """
         owner_id, write_time = writes[index]["owner_id"], writes[index]["time"]
+        events = [item for item in self.list_records("event") if item["owner_id"] == owner_id]
+
+        def find_watermark(time: float) -> int:
+            return max((item["message"].get("watermark", 0) for item in events if item["time"] < time), default=0)
+
         kill_time = max((item["time"] for item in self.list_records("fault")
                          if item["text"] == f"device_kill {({'owner_id': owner_id})}" and item["time"] < write_time), default=0)
-        watermark = max((item["message"].get("watermark", 0) for item in self.list_records("event")
-                         if item["owner_id"] == owner_id and item["time"] < write_time), default=0)
-        return any(item["time"] < kill_time for item in writes[watermark:index])
+        if not any(item["time"] < kill_time for item in writes[find_watermark(write_time):index]):
+            return write_time - 0.5
+        while find_watermark(writes[index]["time"]) < index:
+            index -= 1
+        start_time = writes[index]["time"]
+        results = {item["message"]["query"]: item["message"] for item in events if item["time"] < start_time and item["message"]["event"] == "result"}
+        return min((start_time - CURRENT_AGE_MAX_S if item["status"] == "current" else (item.get("confirmed_at_ms") or 0) / 1000
+                    for item in results.values()), default=0) - BASIS_LAG_MAX_S
 
     def check_verdicts(self) -> None:
         saved_operations = {item["operation"] for writes in self.device_writes.values() for item in writes}
@@ -154,10 +169,7 @@ class RegionChecker:
                     self.record_check("report_has_arguments", list_reported_calls(report) == write["calls"], report)
                 if report and report["code"] == "dependency_rejected":
                     report_times = [self.report_times.get(item["operation"], math.inf) for item in writes[:index] if item["operation"] in self.rejections]
-                    if report_times and max(report_times) <= write["time"] - 0.5 and self.has_write_of_earlier_process(writes, index):
-                        self.counts["dependencies_after_a_restart"] += 1
-                    else:
-                        self.record_check("dependency_exists", report_times and max(report_times) > write["time"] - 0.5, write)
+                    self.record_check("dependency_exists", report_times and max(report_times) > self.find_doubt_start(writes, index), write)
         for item in self.list_records("final"):
             self.record_check("no_write_pending", not item["status"]["pending_write_count"], item["status"])
         self.record_check("old_shard_is_purged", not self.final["leftover_count"], self.final["leftover_count"])

@@ -1,5 +1,6 @@
 //! What the application had been shown when it made a write.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -15,7 +16,7 @@ pub struct WriteBasis {
     pub(crate) decided_id: MutationId,
     /// That of the newest checkpoint.
     pub(crate) ordinal: u64,
-    /// The epoch and the LSN of the oldest result.
+    /// The epoch and the LSN up to which no result lacked a commit.
     pub(crate) oldest_position: (u64, u64),
 }
 
@@ -41,10 +42,14 @@ impl WriteBasis {
         self.decided_id < current.decided_id || self.ordinal < current.ordinal
     }
 
-    /// The LSN of the oldest result, which is at most that of `shown`. It is 0 if that result has an earlier epoch.
+    /// The LSN of `oldest_position` in the epoch of `shown`. It is 0 if a result has an earlier epoch.
     pub(crate) fn get_oldest_lsn(self, shown: Position) -> u64 {
-        let (epoch, lsn) = self.oldest_position.min((shown.epoch, shown.lsn));
-        if epoch == shown.epoch { lsn } else { 0 }
+        let (epoch, lsn) = self.oldest_position;
+        match epoch.cmp(&shown.epoch) {
+            Ordering::Less => 0,
+            Ordering::Equal => lsn,
+            Ordering::Greater => shown.lsn,
+        }
     }
 }
 

@@ -83,8 +83,6 @@ pub(crate) struct Query {
     pub error: Option<String>,
     /// The last checkpoint of this connection that could name the query has done so.
     pub is_current: bool,
-    /// The last checkpoint of which a re-executed result has lacked no commit.
-    pub complete_checkpoint: Option<CheckpointRecord>,
     /// `current_until` is from the connection before a redirect, and the next has not confirmed it yet.
     pub is_moving: bool,
     /// When the membership becomes older than [`CURRENT_AGE_MAX`]. `None` after that timeout.
@@ -115,6 +113,13 @@ impl Confirmed {
     pub fn has_writes(&self, last_write_ids: &HashMap<QualifiedName, MutationId>) -> bool {
         let mut tables = self.binding.plan.sources.iter().map(|source| &source.table.name);
         tables.any(|table| last_write_ids.get(table) > Some(&self.checkpoint.watermark))
+    }
+
+    /// The newest position of which the membership is known to lack no commit.
+    pub fn get_complete_position(&self) -> Position {
+        let CheckpointRecord { position, complete_lsn, .. } = self.checkpoint;
+        let default_lsn = if self.binding.plan.reexecution.is_some() { 0 } else { position.lsn };
+        Position { lsn: complete_lsn.unwrap_or(default_lsn), ..position }
     }
 
     /// False for a large set of a simulator's light device, which the overlay must not know.
@@ -181,7 +186,6 @@ impl Query {
             retry_at: None,
             error: None,
             is_current: false,
-            complete_checkpoint: None,
             is_moving: false,
             current_until: None,
             unsaved_duration: Duration::ZERO,
@@ -281,8 +285,14 @@ impl Query {
         self.target.as_ref().is_some_and(|target| target.plan.parent.is_some())
     }
 
-    /// The membership includes every commit before `time`.
-    pub fn renew_confirmation(&mut self, time: Time) {
+    /// The membership includes every commit before `time`, and up to `position`.
+    pub fn renew_confirmation(&mut self, time: Time, position: Option<Position>) {
+        if let Some((confirmed, position)) = self.confirmed.as_mut().zip(position) {
+            let Position { epoch, lsn } = confirmed.get_complete_position();
+            if epoch == position.epoch && lsn < position.lsn {
+                confirmed.checkpoint.complete_lsn = Some(position.lsn);
+            }
+        }
         let until = Some(time.monotonic + CURRENT_AGE_MAX);
         if let Some(confirmed) = self.confirmed.as_mut().filter(|_| self.current_until < until) {
             let earlier_ms = confirmed.checkpoint.confirmed_at_ms;

@@ -267,7 +267,7 @@ pub struct Checkpoint {
     pub unchanged: Vec<SubscriptionId>,
 }
 
-/// Renews the time of the memberships that have not changed, without a new position.
+/// Renews the time of the memberships that have not changed. They keep the position of their checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Confirmation {
     /// Every list that a checkpoint has named, except those in `behind` or `sets`, includes every
@@ -275,6 +275,24 @@ pub struct Confirmation {
     pub time_ms: u64,
     pub behind: Vec<SubscriptionId>,
     pub sets: Vec<SetConfirmation>,
+}
+
+impl Confirmation {
+    /// No subscription has this id, so an earlier SDK ignores the element of `sets` that has it.
+    const POSITION_ID: SubscriptionId = SubscriptionId::MAX;
+
+    /// Says that the lists which have `time_ms` also include every commit up to `position`.
+    pub fn add_position(&mut self, Position { epoch, lsn }: Position) {
+        let short_digest = (epoch as u32).to_le_bytes();
+        self.sets.push(SetConfirmation { id: Self::POSITION_ID, short_digest, time_ms: lsn });
+    }
+
+    /// The argument of [`Self::add_position`], if it is in `epoch`.
+    pub fn find_position(&self, epoch: u64) -> Option<Position> {
+        let key = (Self::POSITION_ID, (epoch as u32).to_le_bytes());
+        let element = self.sets.iter().find(|set| (set.id, set.short_digest) == key)?;
+        Some(Position { epoch, lsn: element.time_ms })
+    }
 }
 
 /// It overtakes set data, so it names the membership that it confirms. A re-executed result can have one too.

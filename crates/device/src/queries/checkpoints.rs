@@ -142,6 +142,7 @@ impl Queries {
         let Checkpoint { position, time_ms, .. } = checkpoint;
         self.record_node_time(time_ms);
         if let Some(connection) = &mut self.connection {
+            connection.positions.add_position(position, self.now.monotonic);
             connection.staged = Some(StagedCheckpoint {
                 position,
                 time_ms,
@@ -311,6 +312,7 @@ impl Queries {
                 log,
                 (position, self.convert_time(time_ms), watermark),
                 [Vec::from_iter(query_ids), held_ids],
+                &result_times,
                 &rejected_ids,
                 &mut set_ids,
             ),
@@ -318,7 +320,6 @@ impl Queries {
         if is_replay || result.is_err() {
             self.show_verdicts(log, rejected_ids);
         } else {
-            self.apply_result_times(&result_times);
             self.store_staged_confirmations(log);
         }
         set_ids.into_iter().for_each(|id| self.overlay.remove_query(id));
@@ -335,6 +336,7 @@ impl Queries {
         log: &mut WriteLog,
         (position, confirmed_at, watermark): (Position, Time, MutationId),
         [mut query_ids, held_query_ids]: [Vec<QueryId>; 2],
+        result_times: &[muster_protocol::ResultTime],
         rejected_ids: &[MutationId],
         set_ids: &mut Vec<QueryId>,
     ) -> Result<(), Error> {
@@ -344,20 +346,28 @@ impl Queries {
             position,
             watermark,
             confirmed_at_ms: confirmed_at.unix_ms,
+            complete_lsn: Some(position.lsn),
         };
+        let lagging = self.describe_lagging_results(checkpoint, result_times);
+        let get_progress = |id| lagging.get(&id).copied().unwrap_or((checkpoint, confirmed_at));
         // A damaged page is replaced with the rest of its set.
         query_ids.iter().for_each(|&id| drop(self.load_linked_entries(id)));
-        let record_ids = self.save_memberships(&query_ids, &checkpoint)?;
+        let record_ids = self.save_memberships(&query_ids, &checkpoint, &lagging)?;
         let updates = query_ids
             .iter()
             .zip(record_ids)
-            .map(|(&id, record_id)| self.advance_list(id, record_id, checkpoint));
+            .map(|(&id, record_id)| self.advance_list(id, record_id, get_progress(id).0));
         let result = updates.collect::<Result<Vec<_>, _>>().and_then(|updates| {
             self.advance_overlay((ordinal, watermark), rejected_ids.to_vec(), updates)
         });
         *set_ids = self.add_prepared_sets();
         self.commit_memberships(log, &query_ids, result)?;
-        query_ids.iter().for_each(|&id| self.get_query(id).mark_current(confirmed_at.monotonic));
+        for &id in &query_ids {
+            self.get_query(id).mark_current(get_progress(id).1.monotonic);
+        }
+        if !lagging.is_empty() {
+            self.expire_confirmations();
+        }
         self.add_composed_ids(&mut query_ids);
         self.emit_event(Event::Checkpoint(AppliedCheckpoint {
             position,
@@ -368,11 +378,12 @@ impl Queries {
         Ok(())
     }
 
-    /// Leaves the transaction open.
+    /// Leaves the transaction open. `lagging` is the result of [`Self::describe_lagging_results`].
     fn save_memberships(
         &mut self,
         query_ids: &[QueryId],
         checkpoint: &CheckpointRecord,
+        lagging: &BTreeMap<QueryId, (CheckpointRecord, Time)>,
     ) -> Result<Vec<RecordId>, Error> {
         if query_ids.is_empty() {
             return Ok(Vec::new());
@@ -393,9 +404,13 @@ impl Queries {
                 }
             })
             .collect();
-        self.store
-            .save_checkpoint(checkpoint, &writes)
-            .inspect_err(|_| drop(self.store.abort_batch()))
+        let result = self.store.save_checkpoint(checkpoint, &writes).and_then(|record_ids| {
+            let own_checkpoints = (query_ids.iter().zip(&record_ids))
+                .filter_map(|(id, &record_id)| Some((record_id, lagging.get(id)?.0)));
+            self.store.save_own_checkpoints(&Vec::from_iter(own_checkpoints))?;
+            Ok(record_ids)
+        });
+        result.inspect_err(|_| drop(self.store.abort_batch()))
     }
 
     /// Makes the staged change the query's confirmed state, and returns it for the overlay.

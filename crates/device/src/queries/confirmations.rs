@@ -143,6 +143,7 @@ impl Queries {
             position,
             watermark,
             confirmed_at_ms: confirmed_at.unix_ms,
+            complete_lsn: Some(position.lsn),
         };
         let query = self.by_id.get_mut(&id).ok_or(SetError::Mismatch)?;
         let (Some(working), Some(binding)) = (&query.working_set, query.target.clone()) else {

@@ -17,6 +17,7 @@ mod memberships;
 mod node_clock;
 mod ordinals;
 mod pages;
+mod received_positions;
 mod result_times;
 mod results;
 mod set_reads;
@@ -139,6 +140,7 @@ struct ConnectionState {
     staged: Option<StagedCheckpoint>,
     /// Those of the next checkpoint.
     result_times: Vec<muster_protocol::ResultTime>,
+    positions: received_positions::ReceivedPositions,
     set_inbox: SetInbox,
 }
 

@@ -8,6 +8,7 @@ use muster_protocol::Position;
 use serde_json::Value as Json;
 
 use super::Queries;
+use crate::query::{Confirmed, Query};
 use crate::{QueryId, QueryResult};
 
 /// An application can close a list when it opens the form for one of its rows.
@@ -61,20 +62,23 @@ fn may_come_from(argument: &Value, shown: &Value) -> bool {
 pub(super) type ClosedResult = (String, Arc<QueryResult>, Option<Position>);
 
 impl Queries {
-    /// A re-executed result can lack commits from before its checkpoint's position. If `query` shows
-    /// one, this is a position of which it lacks none.
-    fn find_complete_position(&self, query: &crate::query::Query) -> Option<Position> {
-        let source = self.get_source(query);
-        source.confirmed.as_ref()?.binding.plan.reexecution.as_ref()?;
-        Some(source.complete_checkpoint.map(|complete| complete.position).unwrap_or_default())
+    /// A position of which `result`, the last one of `query`, lacks no commit.
+    fn find_complete_position(&self, query: &Query, result: &QueryResult) -> Option<Position> {
+        let version = self.get_shown_version(query);
+        let input_ids = version.confirmed.is_none().then(|| version.list_input_ids());
+        let inputs = input_ids.iter().flatten().map(|id| &self.by_id[id]);
+        let memberships =
+            inputs.chain([query]).filter_map(|query| self.get_source(query).confirmed.as_ref());
+        let positions = memberships.map(Confirmed::get_complete_position);
+        positions.min_by_key(|position| (position.epoch, position.lsn)).or(result.position)
     }
 
     pub(super) fn record_closed_result(&mut self, id: QueryId, result: Arc<QueryResult>) {
         let query = &self.by_id[&id];
-        let (key, complete_position) = (query.key.clone(), self.find_complete_position(query));
+        let (key, position) = (query.key.clone(), self.find_complete_position(query, &result));
         self.closed_results.retain(|(closed_key, ..)| *closed_key != key);
         self.closed_results.truncate(CLOSED_RESULT_COUNT_MAX - 1);
-        self.closed_results.insert(0, (key, result, complete_position));
+        self.closed_results.insert(0, (key, result, position));
     }
 
     /// The newest position, unless an open or lately closed result of another epoch has an argument.
@@ -98,11 +102,10 @@ impl Queries {
         older.max_by_key(|item| (item.epoch, item.lsn)).or(newest)
     }
 
-    /// The epoch and the LSN of the oldest open or lately closed result. An application can compute a version from any of them.
+    /// The epoch and the LSN up to which no open or lately closed result lacks a commit. An application can compute a version from any of them.
     pub fn find_oldest_position(&self) -> Option<(u64, u64)> {
-        let shown_queries = self.by_id.values().filter(|query| query.shown.is_some());
-        let positions = (self.iter_shown_results().map(|(_, position)| position))
-            .chain(shown_queries.filter_map(|query| self.find_complete_position(query)))
+        let positions = (self.by_id.values())
+            .filter_map(|query| self.find_complete_position(query, query.shown.as_ref()?))
             .chain(self.iter_closed_results().filter_map(|(.., position)| *position));
         positions.map(|position| (position.epoch, position.lsn)).min()
     }

@@ -102,22 +102,25 @@ impl Queries {
     }
 
     pub fn receive_confirmation(&mut self, confirmation: Confirmation) {
+        let Some(connection) = &mut self.connection else { return };
+        let position = connection.positions.add_confirmation(&confirmation, self.now.monotonic);
         let Some(connection) = &self.connection else { return };
         let is_applied = |query: &&Query| query.is_current && query.get_staged().is_none();
         let mut renewals = Vec::new();
         for (subscription_id, id) in &connection.query_ids {
             let Some(query) = self.by_id.get(id).filter(is_applied) else { continue };
-            let time_ms = match confirmation.sets.iter().find(|set| set.id == *subscription_id) {
+            let renewal = match confirmation.sets.iter().find(|set| set.id == *subscription_id) {
                 Some(set) => (query.confirmed.as_ref())
                     .filter(|confirmed| confirmed.digest.shorten() == set.short_digest)
-                    .map(|_| set.time_ms),
+                    .map(|_| self.convert_time(set.time_ms))
+                    .map(|time| (time, connection.positions.find_position(time.monotonic))),
                 None if confirmation.behind.contains(subscription_id) => None,
-                None => Some(confirmation.time_ms),
+                None => Some((self.convert_time(confirmation.time_ms), position)),
             };
-            renewals.extend(time_ms.map(|time_ms| (*id, self.convert_time(time_ms))));
+            renewals.extend(renewal.map(|renewal| (*id, renewal)));
         }
-        for (id, time) in renewals {
-            self.get_query(id).renew_confirmation(time);
+        for (id, (time, position)) in renewals {
+            self.get_query(id).renew_confirmation(time, position);
         }
         self.save_confirmation_times(UNSAVED_DURATION_MAX);
         self.restart_lost_subscriptions(&confirmation);
@@ -134,8 +137,9 @@ impl Queries {
             let confirmed = query.confirmed.as_ref().filter(|_| is_renewed)?;
             Some((confirmed.record_id?, confirmed.checkpoint))
         });
-        // A failure only leaves the earlier times, and the next checkpoint reports its cause.
-        if self.store.save_confirmation_times(&Vec::from_iter(renewed)).is_err() {
+        // A failure or a power loss only leaves the earlier times, and the next checkpoint reports its cause.
+        let result = self.store.save_own_checkpoints(&Vec::from_iter(renewed));
+        if result.and_then(|()| self.store.finish_batch()).is_err() {
             let _ = self.store.abort_batch();
         }
     }

@@ -53,6 +53,7 @@ const FORMAT: Format = Format {
         super::commits::MIGRATION,
         super::entries::MIGRATION,
         super::retained::CHECKSUM_MIGRATION,
+        "ALTER TABLE checkpoints ADD complete_lsn INTEGER",
     ],
 };
 
@@ -89,6 +90,9 @@ pub(crate) struct CheckpointRecord {
     pub position: Position,
     pub watermark: MutationId,
     pub confirmed_at_ms: u64,
+    /// The membership lacks no commit up to this LSN of the position's epoch. It exceeds the position's if the
+    /// membership has stayed the same, and is lower if a re-executed result lags. An earlier release has none.
+    pub complete_lsn: Option<u64>,
 }
 
 pub(crate) struct QueryRecord {
@@ -116,11 +120,13 @@ impl CheckpointRecord {
     }
 
     fn compute_checksum(&self) -> i64 {
-        let Self { ordinal, position, watermark, confirmed_at_ms } = *self;
-        hash_values(&(ordinal, position.epoch, position.lsn, watermark, confirmed_at_ms))
+        let Self { ordinal, position, watermark, confirmed_at_ms, complete_lsn } = *self;
+        let checksum =
+            hash_values(&(ordinal, position.epoch, position.lsn, watermark, confirmed_at_ms));
+        complete_lsn.map_or(checksum, |lsn| hash_values(&(checksum, lsn)))
     }
 
-    /// Reads the columns `ordinal, epoch, lsn, watermark, confirmed_at_ms` from the start of `row`.
+    /// Reads the columns `ordinal, epoch, lsn, watermark, confirmed_at_ms, complete_lsn` from the start of `row`.
     fn from_row(row: &rusqlite::Row) -> rusqlite::Result<Self> {
         let read_bits = |index| row.get(index).map(i64::cast_unsigned);
         Ok(Self {
@@ -128,6 +134,7 @@ impl CheckpointRecord {
             position: Position { epoch: read_bits(1)?, lsn: read_bits(2)? },
             watermark: row.get(3)?,
             confirmed_at_ms: row.get(4)?,
+            complete_lsn: row.get::<_, Option<i64>>(5)?.map(i64::cast_unsigned),
         })
     }
 }
@@ -188,7 +195,7 @@ impl ConfirmedStore {
 
     /// Fails if no checkpoint is stored.
     pub fn load_newest_checkpoint(&self) -> Result<CheckpointRecord, Error> {
-        let sql = "SELECT ordinal, epoch, lsn, watermark, confirmed_at_ms
+        let sql = "SELECT ordinal, epoch, lsn, watermark, confirmed_at_ms, complete_lsn
                    FROM checkpoints ORDER BY ordinal DESC LIMIT 1";
         Ok(self.connection.prepare_cached(sql)?.query_row([], CheckpointRecord::from_row)?)
     }
@@ -257,17 +264,17 @@ impl ConfirmedStore {
         known_plan: Option<&Arc<QueryPlan>>,
     ) -> Result<Option<QueryRecord>, Error> {
         let mut statement = self.connection.prepare_cached(
-            "SELECT ordinal, epoch, lsn, watermark, confirmed_at_ms, q.id, plan_id, parameters, digest,
-                    is_exhaustive, is_set, unsubscribed_at_ms IS NOT NULL, checksum
+            "SELECT ordinal, epoch, lsn, watermark, confirmed_at_ms, complete_lsn, q.id, plan_id, parameters,
+                    digest, is_exhaustive, is_set, unsubscribed_at_ms IS NOT NULL, checksum
              FROM queries AS q JOIN checkpoints AS c ON c.id = checkpoint_id WHERE key = ?",
         )?;
         let mut rows = statement.query([key])?;
         let Some(row) = rows.next()? else { return Ok(None) };
         let checkpoint = CheckpointRecord::from_row(row)?;
-        if !has_checksum(row.get_ref(12)?, checkpoint.compute_checksum()) {
+        if !has_checksum(row.get_ref(13)?, checkpoint.compute_checksum()) {
             return Err(Error::from_corruption("a checkpoint does not match its checksum"));
         }
-        let plan_id: [u8; 8] = row.get(6)?;
+        let plan_id: [u8; 8] = row.get(7)?;
         let plan = match known_plan {
             Some(plan) if plan.id.0 == plan_id => plan.clone(),
             _ => {
@@ -277,15 +284,15 @@ impl ConfirmedStore {
                 )?
             }
         };
-        let parameters = decode_row(&row.get::<_, Vec<u8>>(7)?).map_err(Error::from_corruption)?;
+        let parameters = decode_row(&row.get::<_, Vec<u8>>(8)?).map_err(Error::from_corruption)?;
         Ok(Some(QueryRecord {
-            id: row.get(5)?,
+            id: row.get(6)?,
             binding: Binding::new(plan, parameters),
-            digest: Digest(row.get(8)?),
-            is_exhaustive: row.get(9)?,
-            is_set: row.get(10)?,
+            digest: Digest(row.get(9)?),
+            is_exhaustive: row.get(10)?,
+            is_set: row.get(11)?,
             checkpoint,
-            is_unsubscribed: row.get(11)?,
+            is_unsubscribed: row.get(12)?,
         }))
     }
 
@@ -352,12 +359,15 @@ impl ConfirmedStore {
         Ok(ids)
     }
 
-    /// Stores the later times of memberships that have not changed. It does not sync: after a power
-    /// loss, they only look older.
-    pub fn save_confirmation_times(
+    /// Gives each membership a checkpoint of its own. [`Self::finish_batch`] commits, and syncs only
+    /// after [`Self::save_checkpoint`].
+    pub fn save_own_checkpoints(
         &mut self,
         checkpoints: &[(RecordId, CheckpointRecord)],
     ) -> Result<(), Error> {
+        if checkpoints.is_empty() {
+            return Ok(());
+        }
         self.last_group = None;
         let transaction = self.get_batch()?;
         for (id, checkpoint) in checkpoints {
@@ -366,8 +376,7 @@ impl ConfirmedStore {
             let sql = "UPDATE queries SET checkpoint_id = ? WHERE id = ?";
             transaction.prepare_cached(sql)?.execute((checkpoint_id, id))?;
         }
-        delete_unused_checkpoints(transaction)?;
-        self.finish_batch()
+        delete_unused_checkpoints(transaction)
     }
 
     pub fn get_lowest_watermark(&self) -> Result<Option<MutationId>, Error> {
@@ -492,10 +501,11 @@ pub(super) fn write_checkpoint(
     seen_commits: &SeenCommits,
 ) -> Result<i64, Error> {
     super::commits::write_commits(transaction, seen_commits)?;
-    let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms } = checkpoint;
+    let CheckpointRecord { ordinal, position, watermark, confirmed_at_ms, complete_lsn } =
+        checkpoint;
     let (epoch, lsn) = (position.epoch.cast_signed(), position.lsn.cast_signed());
     let mut statement =
-        transaction.prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?, ?)")?;
+        transaction.prepare_cached("REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?, ?, ?)")?;
     Ok(statement.insert((
         id,
         ordinal,
@@ -504,6 +514,7 @@ pub(super) fn write_checkpoint(
         watermark,
         confirmed_at_ms,
         checkpoint.compute_checksum(),
+        complete_lsn.map(u64::cast_signed),
     ))?)
 }
 

@@ -77,6 +77,7 @@ impl EngineSession {
                 None => confirmation.behind.push(set.id),
             }
         }
+        confirmation.add_position(progress.position);
         Some(confirmation)
     }
 }
