@@ -19,7 +19,7 @@ catalogs once per session, so a write without a guard reads no rejection.
 | Does a deployment require the declaration? | Yes, or `muster check` prints it | It prints it. A refusal would break every application with a trigger that follows the manual of 0.4.0. |
 | Does applied undeclared code diverge? | Always, or on evidence of a skip | On evidence. Without a required declaration, a trigger that updates a shared total would reject each backlog from its second write, with no conflict at all. |
 
-The last choice leaves an overwrite: code that skips silently, and still updates a row of that other table. The options in this table were compared by reading.
+The last choice left an overwrite: code that skips silently, and still updates a row of that other table. [The replaced rows](replaced-rows.md) close most of it. The options in this table were compared by reading.
 
 ## What failed
 

@@ -6,7 +6,8 @@ An independent test of 0.4.0, by a model, found it.
 
 **Cause.** a function call records no version as seen, so the device's own first edit counts as somebody else's.
 
-**Open.** Only a trace shows which version a function has replaced. Tracing every call of a backlog would run each twice and leave gaps in
-its sequences, without any conflict. Counting every own version as seen would hide another writer's edit behind it.
+**Fix.** Each write with undeclared code [finds the versions that it has replaced](../replaced-rows.md). If it finds them all and they are seen, its own are too.
+
+**Open.** In a table of over 512 kB, a row that one write updates twice, or whose key is computed, still counts as unchecked.
 
 **Test.** `own_call_before_rejection_rejects_write.py`

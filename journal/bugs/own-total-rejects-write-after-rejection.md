@@ -6,8 +6,8 @@ Found by an independent test, by a model. With no other writer, one invalid line
 
 No write is traced before a rejection, so the trigger's update is unchecked, and the device's own version then counts as unseen.
 
-## State
+## Fix
 
-Open. Not attempted. It has the cause of `own_call_before_rejection_rejects_write.py`. [The rule](../dependent-write-rule.md) stays, because these rejections are reported and the overwrites that it ended were not.
+That of [the own call](own-call-before-rejection-rejects-write.md).
 
-Tests: `own_total_rejects_write_after_rejection.py`, which is expected to fail.
+Tests: `own_total_rejects_write_after_rejection.py`, and `own_total_is_found_by_reference` in `hidden_skip_cases.py`.

@@ -18,4 +18,4 @@ def check(cluster, has_trigger):
                          [("edit_note", {"id": 1, "seen": 1, "body": "second"}), ("edit_note", {"id": 1, "seen": 2, "body": "device"})])
 
 
-run_reproducer(check, known_failure="the body is 'device'")
+run_reproducer(check)

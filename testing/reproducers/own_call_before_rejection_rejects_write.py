@@ -25,4 +25,4 @@ def check(cluster, has_trigger):
     require_promise(codes == ["P0001"], f"the rejections are {codes}; expected only P0001")
 
 
-run_reproducer(check, known_failure="expected only P0001")
+run_reproducer(check)

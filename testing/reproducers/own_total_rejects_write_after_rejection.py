@@ -1,8 +1,7 @@
-"""DW3: a write in doubt is applied if only its own device has ever changed its rows. It was on 0.4.0.
+"""DW3: a write in doubt is applied if only its own device has ever changed its rows.
 
-Each line's trigger adds to its job's total. Before a rejection no write is traced, so muster.run_observed_mutation (seen_versions.sql) marks that
-update as unchecked, and after it the device's own version counts as unseen. Each later line of that job is `dependency_rejected`. An earlier
-update of a list of keys does the same under an `updated_at` trigger. Control: the second line is valid.
+Each line's trigger adds to its job's total, and the second line is invalid.
+Control: the second line is valid.
 """
 
 from access_support import wait_for_verdicts
@@ -32,4 +31,4 @@ def check(cluster, has_trigger):
     require_promise(codes == ["23514"] * has_trigger, f"a valid write is rejected, although the device is the only writer: {codes}")
 
 
-run_reproducer(check, known_failure="is rejected")
+run_reproducer(check)

@@ -91,6 +91,7 @@ DECLARE
     checks_targets boolean := (checks[1]::jsonb ? 'checks_targets') IS TRUE;
     observation record;
     is_lost boolean;
+    follows_hidden_guard boolean;
     is_observed boolean;
     is_only_counted boolean;
     -- The states of the applied writes that were not observed.
@@ -249,7 +250,7 @@ BEGIN
                     matches := NULL;
                 END IF;
                 IF divergences <> '[]' THEN
-                    has_unshown_guard := (basis -> 'unshown_guard_indexes' @> to_jsonb(index) OR basis -> 'has_unshown_guard' = 'true') IS TRUE;
+                    has_unshown_guard := muster.has_unshown_guard(basis, index);
                     match_number := 2 * state_number + has_unshown_guard::integer;
                     IF matches[match_number] IS NULL THEN
                         IF mutation_id = 0 THEN
@@ -265,7 +266,10 @@ BEGIN
                     END IF;
                 END IF;
             END IF;
+            -- Its guard can match a version that undeclared code has failed to raise (hidden_skips.sql).
+            follows_hidden_guard := state ?& '{guards,precedes_guards,keyed_statements}' AND muster.has_unshown_guard(basis, index);
             is_observed := NOT is_lost AND (doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ? 'undeclared_code' AND state ? 'guards'
+                OR follows_hidden_guard
                 OR basis IS NOT NULL AND (checks_targets OR state ? 'precedes_guards' OR state ? 'has_code' AND basis -> 'precedes_unshown_guard' = 'true')
                    AND (state ? 'has_code' OR state ? 'keyed_statements' OR mutation_id = 0)
                    -- Among rows that all devices share, further checks would find few seen versions, and hold those rows for longer.
@@ -279,7 +283,7 @@ BEGIN
                     seen_at_us := least(muster.find_seen_time(basis), (write_checks ->> 'known_at_us')::bigint);
                 END IF;
                 is_only_counted := doubt IS NULL AND NOT is_traced AND NOT state ?| '{may_skip,inexact_scopes,has_conditional_version,undeclared_code}'
-                    AND current_setting('track_counts') = 'on';
+                    AND NOT follows_hidden_guard AND current_setting('track_counts') = 'on';
                 IF is_lost OR NOT is_only_counted THEN
                     -- A slice copies the whole array first.
                     write_arguments := arguments[argument_offsets[index] + 1 : coalesce(argument_offsets[index + 1], cardinality(arguments))];
@@ -312,11 +316,16 @@ BEGIN
                 IF node_plan_mode IS NOT NULL THEN
                     SET LOCAL plan_cache_mode TO DEFAULT;
                 END IF;
-                IF is_observed THEN
+                IF is_observed AND mutation_id = 0 AND NOT is_only_counted THEN
+                    observation := muster.run_observed_transaction(
+                        write_arguments, write_checks, state, push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
+                        basis, muster.has_unshown_guard(basis, index), seen_at_us, checks_targets);
+                    no_row_reason := observation.no_row_reason;
+                ELSIF is_observed THEN
                     observation := muster.run_observed_mutation(
                         mutation_id, CASE WHEN is_only_counted THEN arguments ELSE write_arguments END, CASE WHEN is_only_counted THEN argument_offsets[index] ELSE 0 END,
                         write_checks, state, push_subject, push_device_id, push_stream_id, first_sequence + index - 1,
-                        seen_at_us, CASE WHEN is_only_counted THEN coalesce(counted_ids, '{}') END, checks_targets, unchecked_ids, unseen_xids);
+                        basis, follows_hidden_guard, seen_at_us, CASE WHEN is_only_counted THEN coalesce(counted_ids, '{}') END, checks_targets, unchecked_ids, unseen_xids);
                     no_row_reason := observation.no_row_reason;
                 ELSE
                     no_row_reason := CASE WHEN write_checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offsets[index])

@@ -20,6 +20,7 @@
 --   assumptions         those of such a trial
 --   tracing             further assumptions, with which such trials are traced (read_tracing.sql)
 --   call_ids            the mutations that it calls, if it is a transaction (transactions.sql)
+--   is_call             it is one of those calls, so its deferred triggers wait
 --   shown_rows          the rows for which its device predicted it, which its rejection records
 
 CREATE OR REPLACE FUNCTION muster.run_statements(

@@ -159,7 +159,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
         })
     });
     description["compared_columns"] = compared.collect();
-    description["mixed_arguments"] = json!(list_mixed_arguments(plan, statement, &outline));
+    description["mixed_arguments"] = json!(list_mixed_arguments(plan, statement));
     description["incremented"] = json!(outline.incremented_columns);
     description["skippable_columns"] = json!(list_skippable_columns(statement, &outline));
     description["inexact_columns"] = json!(list_inexact_columns(statement, &outline));
@@ -254,29 +254,33 @@ fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BT
     indexes.filter(|index| !plan.parameters[*index].is_claim).map(|index| index + 1).collect()
 }
 
-/// The numbers of the arguments that could be versions, and with which an assigned value computes beside a
-/// column. An amount that is added to its column is none, and nor is an operand of `coalesce`.
-fn list_mixed_arguments(
-    plan: &MutationPlan,
-    statement: &Statement,
-    outline: &StatementOutline,
-) -> BTreeSet<usize> {
+/// Whether the operation at the root of `expr` neither branches nor fails on a comparison of two values.
+/// `is_mixed` says that an operand has both a column and an argument.
+fn is_plain_computation(expr: &Expr, is_mixed: impl Fn(&Expr) -> bool) -> bool {
+    use Function::*;
+    match expr {
+        Expr::Cast { from, to, .. } => from.is_number() && to.is_number() || matches!(to, Type::Text(None)),
+        Expr::Call { function: Divide | Modulo, arguments, .. } => !is_mixed(&arguments[1]),
+        Expr::Call { function, .. } => matches!(
+            function,
+            Add | Subtract | Multiply | Negate | Abs | Round | Truncate | Floor | Ceiling | Greatest | Least | Coalesce
+                | Concatenate | Lower | Upper | Trim | ArrayAppend | ArrayPrepend | ArrayConcatenate | ArrayRemove
+        ),
+        _ => false,
+    }
+}
+
+/// The numbers of the arguments that could be versions, and that an assigned value may compare with a column.
+fn list_mixed_arguments(plan: &MutationPlan, statement: &Statement) -> BTreeSet<usize> {
+    let get_version = |expr: &Expr| match expr {
+        Expr::Parameter(index) if plan.may_be_version(*index) => Some(index + 1),
+        _ => None,
+    };
+    let is_mixed = |expr: &Expr| expr.has_column() && expr.contains(|part| get_version(part).is_some());
     let mut numbers = BTreeSet::new();
-    for branch in statement.iter_branches() {
-        for (column, expr) in &branch.assignments {
-            let (mut column_count, mut indexes) = (0, Vec::new());
-            expr.visit(&mut |operand| match operand {
-                Expr::Column(_) => column_count += 1,
-                Expr::Parameter(index) if plan.may_be_version(*index) => indexes.push(*index),
-                _ => {}
-            });
-            let name = &branch.rows[0].table.columns[*column].name;
-            let is_selection = matches!(expr, Expr::Call { function: Function::Coalesce, .. });
-            if column_count
-                > usize::from(is_selection || outline.incremented_columns.contains(name))
-            {
-                numbers.extend(indexes.iter().map(|index| index + 1));
-            }
+    for (_, expr) in iter_assignments(statement) {
+        if expr.contains(|part| is_mixed(part) && !is_plain_computation(part, is_mixed)) {
+            expr.visit(&mut |part| numbers.extend(get_version(part)));
         }
     }
     numbers

@@ -18,6 +18,10 @@
 --   key        if it writes one row, the result of muster.describe_key with the names of the parameters
 --   has_code   a trigger or a cascade writes it, which the device does not predict
 
+-- Whether the write with `index` is among the `unshown_guard_indexes` of `basis`.
+CREATE OR REPLACE FUNCTION muster.has_unshown_guard(basis jsonb, index integer) RETURNS boolean LANGUAGE sql STABLE
+RETURN (basis -> 'unshown_guard_indexes' @> to_jsonb(index) OR basis -> 'has_unshown_guard' = 'true') IS TRUE;
+
 -- Whether a change of the table by `events`, which are bits of pg_trigger.tgtype, can run more than the checks of its keys.
 CREATE OR REPLACE FUNCTION muster.has_triggers(table_id oid, events integer) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -118,6 +122,21 @@ RETURNS TABLE (code text, mutation text, arguments jsonb) LANGUAGE sql STABLE AS
          LATERAL (SELECT nullif(member, 'null')) AS members (call)
 $$;
 
+-- The scopes of the possible skips (skipped_rows.sql) whose verdicts the device may not have had at `basis`, each with `skipped_at_us`.
+CREATE OR REPLACE FUNCTION muster.list_possible_skips(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    first_sequence bigint := basis -> 'first_sequence';
+BEGIN
+    RETURN (
+        -- A copy or a rewrite of the table gives the versions from before the skip a later commit time.
+        SELECT coalesce(jsonb_agg(resolved || jsonb_build_object('skipped_at_us', CASE
+                   WHEN (resolved ->> 'file_id')::oid = pg_relation_filenode((resolved ->> 'table_id')::oid) THEN muster.get_microseconds(started_at)
+                   ELSE muster.get_empty_basis() END)), '[]')
+        FROM muster.possible_skips, muster.resolve_scope(scope) AS resolved
+        WHERE (subject, device_id) = (own_subject, device) AND CASE WHEN stream_id = stream THEN sequence >= first_sequence WHEN first_sequence = 0
+            THEN muster.get_microseconds(coalesce(muster.find_commit_time(xmin), started_at + interval '1 minute')) > muster.find_seen_time(basis) END);
+END $$;
+
 -- The scopes that can put a write with `basis` in doubt, each with the `mutation` and the `code` of muster.list_diverging_calls, or
 -- as muster.possible_skips has it. A rejection names its mutation, so each version counts. Without one, it can have written any row.
 CREATE OR REPLACE FUNCTION muster.list_divergences(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb
@@ -128,15 +147,8 @@ DECLARE
     diverged record;
     diverged_code text;
     known_scopes jsonb;
-    divergences jsonb;
+    divergences jsonb := muster.list_possible_skips(basis, own_subject, device, stream);
 BEGIN
-    -- A copy or a rewrite of the table gives the versions from before the skip a later commit time.
-    SELECT coalesce(jsonb_agg(resolved || jsonb_build_object('skipped_at_us', CASE
-               WHEN (resolved ->> 'file_id')::oid = pg_relation_filenode((resolved ->> 'table_id')::oid) THEN muster.get_microseconds(started_at)
-               ELSE muster.get_empty_basis() END)), '[]')
-    INTO divergences FROM muster.possible_skips, muster.resolve_scope(scope) AS resolved
-    WHERE (subject, device_id) = (own_subject, device) AND CASE WHEN stream_id = stream THEN sequence >= first_sequence
-        ELSE first_sequence = 0 AND muster.get_microseconds(muster.find_commit_time(xmin)) > seen_at_us END;
     FOR diverged IN
         SELECT mutation, array_agg(code) AS codes
         FROM (SELECT DISTINCT mutation, code FROM muster.list_diverging_calls(own_subject, device, stream, first_sequence, seen_at_us)) AS calls

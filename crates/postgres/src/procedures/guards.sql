@@ -160,6 +160,10 @@ BEGIN
         LOOP
             -- An expression of the argument alone is no guard. A partition or a foreign table can have constraints that its catalogs lack.
             IF NOT muster.is_plain_table(stored.table_id)
+                -- A policy or another statement can test a difference.
+                OR NOT stored.is_bare AND statement -> 'conditional' ? (stored.attribute).attname AND (statement -> 'role' <> 'null' OR EXISTS (
+                    SELECT FROM jsonb_array_elements(mutation.statements) AS other
+                    WHERE other -> 'sql' <> statement -> 'sql' AND other #> '{names,words}' ? (stored.attribute).attname))
                 OR NOT stored.is_bare AND EXISTS (SELECT FROM pg_type WHERE oid = (stored.attribute).atttypid AND typtype = 'd')
                 OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = stored.table_id AND contype = 'c'
                            AND (0 = ANY (conkey) OR stored.column_number = ANY (conkey) AND (NOT stored.is_bare OR EXISTS (

@@ -149,6 +149,8 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("version_ages.sql")
         + include_str!("divergences.sql")
         + include_str!("seen_versions.sql")
+        + include_str!("replaced_rows.sql")
+        + include_str!("hidden_skips.sql")
         + include_str!("traces.sql")
         + include_str!("phantoms.sql")
         + include_str!("restore_rule.sql")

@@ -51,6 +51,21 @@ BEGIN
     RETURN muster.find_version_basis(row_xid, table_id, seen_write, backup.marked_xid, backup.finished_xid, backup.loaded_xid) IS NOT NULL;
 END $$;
 
+-- `seen`, `unseen`, `unchecked` for the device's own version from an unknown one, or `undated` if the basis or a dump lacks the time.
+CREATE OR REPLACE FUNCTION muster.classify_version(row_xid xid, table_id oid, device uuid, seen_at_us bigint, unchecked_ids oid[], unseen_xids xid[])
+RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    own_kind text;
+BEGIN
+    IF muster.is_committed_by(row_xid, seen_at_us, NULL, NULL) THEN
+        RETURN 'seen';
+    END IF;
+    own_kind := muster.classify_own_version(row_xid, table_id, device, unchecked_ids, unseen_xids);
+    RETURN CASE WHEN own_kind = 'seen' OR NOT muster.is_running_xid(row_xid) AND muster.is_restored_version(row_xid, table_id, device, seen_at_us) THEN 'seen'
+                WHEN own_kind IS NOT NULL THEN own_kind
+                WHEN seen_at_us = 0 OR muster.is_loaded_version(row_xid, table_id) THEN 'undated' ELSE 'unseen' END;
+END $$;
+
 -- `ids`, which has `new_ids` at its end unless it had them all.
 CREATE OR REPLACE FUNCTION muster.add_ids(ids oid[], new_ids oid[]) RETURNS oid[] LANGUAGE sql IMMUTABLE
 RETURN CASE WHEN ids @> new_ids THEN ids ELSE ids || new_ids END;
@@ -75,34 +90,37 @@ END $$;
 
 -- Has the result of muster.run_mutation, for a write with `state` that is in doubt, can skip a row, or precedes one that can be in doubt.
 -- `seen_at_us` is NULL without a basis. `counted_ids` is the result of muster.list_counted_tables if only the write's changes matter, and NULL
--- if its reads can too, and `argument_offset` is then 0. `has_skip` says that it has recorded a skip.
+-- if its reads can too, and `argument_offset` is then 0. `has_skip` says that it has recorded a skip, and `has_unseen_row` that it has met such a row.
 -- It raises MU105 if it needs a trace, and MU106 if the earlier writes of its transaction must check their targets.
 CREATE OR REPLACE FUNCTION muster.run_observed_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, state jsonb, own_subject text, device uuid, stream uuid, own_sequence bigint,
-    seen_at_us bigint, counted_ids oid[], checks_targets boolean,
-    INOUT unchecked_ids oid[], INOUT unseen_xids xid[], OUT no_row_reason text, OUT has_skip boolean)
+    basis jsonb, has_unshown_guard boolean, seen_at_us bigint, counted_ids oid[], checks_targets boolean,
+    INOUT unchecked_ids oid[], INOUT unseen_xids xid[], OUT no_row_reason text, OUT has_skip boolean, OUT has_unseen_row boolean)
 LANGUAGE plpgsql AS $$
 DECLARE
     start_time timestamptz;
     is_traced boolean;
     doubt jsonb;
-    -- The argument of muster.record_skip.
+    -- The context of hidden_skips.sql.
     write jsonb;
+    has_code_guard boolean := state -> 'guards' @> '[{"kind": "code"}]';
+    fires_deferred_triggers boolean := state ? 'has_code' AND (checks ? 'is_call') IS NOT TRUE;
+    searched_ids oid[];
+    -- The result of muster.run_counted_mutation or muster.run_inspected_mutation.
+    run jsonb;
     statements jsonb := state -> 'keyed_statements';
     targets jsonb;
     target_ids oid[];
-    node_role text;
     unseen_targets jsonb;
     target jsonb;
     statement jsonb;
     row_xid xid;
     row_table_id oid;
-    own_kind text;
+    kind text;
     present record;
     -- Per element of `counted_ids`, the rows inserted, updated and deleted.
     old_counts bigint[];
     position integer;
-    old_counters jsonb;
     accessed record;
     scanned_ids oid[];
     inserted_ids oid[];
@@ -122,37 +140,43 @@ BEGIN
         CONTINUE WHEN row_xid IS NULL;
         row_table_id := target ->> 'row_table_id';
         target_ids := target_ids || row_table_id;
-        CONTINUE WHEN muster.is_committed_by(row_xid, seen_at_us, NULL, NULL);
-        own_kind := muster.classify_own_version(row_xid, row_table_id, device, unchecked_ids, unseen_xids);
-        CONTINUE WHEN own_kind = 'seen' OR NOT muster.is_running_xid(row_xid) AND muster.is_restored_version(row_xid, row_table_id, device, seen_at_us);
+        kind := muster.classify_version(row_xid, row_table_id, device, seen_at_us, unchecked_ids, unseen_xids);
+        CONTINUE WHEN kind = 'seen';
         unseen_targets := coalesce(unseen_targets, '[]') || (target || jsonb_build_object(
-            'is_running', muster.is_running_xid(row_xid), 'is_unchecked', own_kind IS NOT NULL, 'changing_values', CASE WHEN state ? 'undeclared_code'
+            'is_running', muster.is_running_xid(row_xid), 'is_unchecked', kind = 'unchecked', 'changing_values', CASE WHEN state ? 'undeclared_code'
                 THEN (muster.read_target(target, statements -> ((target -> 'number')::integer - 1), arguments)).changing_values END));
     END LOOP;
     IF counted_ids IS NULL THEN
         start_time := clock_timestamp();
         is_traced := checks ? 'trace';
         doubt := CASE WHEN is_traced IS NOT TRUE THEN checks -> 'doubt' END;
-        write := jsonb_build_object('subject', own_subject, 'device', device, 'stream_id', stream, 'sequence', own_sequence);
-        old_counters := CASE WHEN doubt IS NOT NULL OR state ?| '{has_code,inexact_scopes}' THEN muster.read_access_counters() END;
+        write := jsonb_build_object(
+            'subject', own_subject, 'device', device, 'stream_id', stream, 'sequence', own_sequence, 'basis', basis,
+            'functions', CASE WHEN has_code_guard THEN coalesce(state -> 'undeclared_code', '[]') ELSE '[]' END,
+            'guards', CASE WHEN has_unshown_guard THEN jsonb_path_query_array(state, '$.guards[*] ? (@.kind == "condition")') ELSE '[]' END);
         IF state ? 'may_skip' THEN
             PERFORM set_config('muster.has_skipped', 'off', true);
+        END IF;
+        IF unseen_targets IS NOT NULL AND (has_code_guard OR write -> 'guards' <> '[]') THEN
+            searched_ids := muster.list_recorded_tables(unseen_targets, write, seen_at_us);
+        END IF;
+        -- A certain doubt about all tables admits no unseen version.
+        IF seen_at_us IS NOT NULL AND (has_code_guard OR searched_ids <> '{}') AND (checks #> '{doubt,is_possible}' = 'false' AND muster.is_in_scope(checks -> 'doubt', 0, true)) IS NOT TRUE THEN
+            run := muster.run_inspected_mutation(
+                mutation_id, arguments, checks, fires_deferred_triggers, targets, searched_ids, write, seen_at_us, unchecked_ids, unseen_xids);
+        ELSIF doubt IS NOT NULL OR state ?| '{has_code,inexact_scopes}' THEN
+            run := muster.run_counted_mutation(mutation_id, arguments, checks, device, fires_deferred_triggers);
         END IF;
     ELSIF state ? 'has_code' THEN
         old_counts := ARRAY(
             SELECT ARRAY[pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)] FROM unnest(counted_ids) AS id);
     END IF;
-    node_role := current_setting('role');
-    no_row_reason := CASE WHEN checks IS NULL THEN muster.run_mutation(mutation_id, arguments, argument_offset)
-                          ELSE muster.run_checked_mutation(mutation_id, arguments, argument_offset, checks, device) END;
+    no_row_reason := CASE WHEN run IS NULL THEN muster.run_with_triggers(mutation_id, arguments, argument_offset, checks, device, fires_deferred_triggers)
+                          ELSE run ->> 'no_row_reason' END;
     IF no_row_reason IS NOT NULL THEN
         RETURN;
-    ELSIF state ? 'has_code' THEN
-        SET CONSTRAINTS ALL IMMEDIATE;
-        IF current_setting('role') <> node_role THEN
-            PERFORM set_config('role', node_role, true);
-        END IF;
     END IF;
+    has_unseen_row := unseen_targets IS NOT NULL OR run -> 'unseen_rows' -> 0 IS NOT NULL;
 
     IF old_counts IS NOT NULL THEN
         FOREACH position IN ARRAY ARRAY(
@@ -163,18 +187,19 @@ BEGIN
             unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[counted_ids[position]]);
             may_copy_row := may_copy_row OR pg_stat_get_xact_tuples_deleted(counted_ids[position]) > old_counts[position][3];
         END LOOP;
-    ELSIF old_counters IS NOT NULL THEN
+    ELSIF run IS NOT NULL THEN
         FOR accessed IN
-            SELECT table_id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(scans + fetched) > 0 AS is_read, sum(scans) AS scans,
-                   (SELECT count(*) FROM jsonb_array_elements(targets) AS own WHERE (own ->> 'table_id')::oid = table_id) AS target_count,
+            SELECT *, (SELECT count(*) FROM jsonb_array_elements(targets) AS own WHERE (own ->> 'table_id')::oid = table_id) AS target_count,
                    coalesce(cardinality(array_positions(target_ids, table_id)), 0) AS row_count
-            FROM muster.list_accesses(old_counters) GROUP BY table_id
+            FROM jsonb_to_recordset(run -> 'accesses') AS accesses (table_id oid, inserted bigint, updated bigint, deleted bigint, scans bigint, is_read boolean)
         LOOP
             -- Each statement with a key accounts for one scan of its table.
             IF accessed.is_read AND accessed.scans NOT BETWEEN 1 AND accessed.target_count
                 AND muster.is_in_scope(doubt, accessed.table_id, accessed.updated + accessed.deleted > 0)
             THEN
                 RAISE USING ERRCODE = 'MU105';
+            ELSIF accessed.table_id = ANY ((run ->> 'seen_ids')::oid[]) THEN
+                NULL;
             ELSIF accessed.updated + accessed.deleted > accessed.row_count AND accessed.is_read AND (is_traced IS NOT TRUE OR checks #> '{doubt,is_possible}' = 'true') THEN
                 unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[accessed.table_id]);
                 may_copy_row := may_copy_row OR accessed.deleted > 0;
@@ -221,7 +246,7 @@ BEGIN
         CONTINUE WHEN has_skip OR write IS NULL OR target -> 'is_unchecked' = 'true';
         IF (
             state ? 'has_conditional_version' AND statement -> 'conditional' <> '[]'
-            OR state -> 'guards' @> '[{"kind": "code"}]' AND NOT EXISTS (
+            OR has_code_guard AND NOT EXISTS (
                 SELECT FROM jsonb_array_elements(targets) AS later
                 WHERE later @> jsonb_build_object('table_id', target -> 'table_id', 'condition', target -> 'condition') AND later -> 'number' > target -> 'number'
             ) AND EXISTS (
@@ -233,12 +258,12 @@ BEGIN
     END LOOP;
     IF may_copy_row THEN
         unchecked_ids := muster.add_ids(unchecked_ids, CASE
-            WHEN old_counters IS NOT NULL THEN inserted_ids
+            WHEN run IS NOT NULL THEN inserted_ids
             WHEN old_counts IS NULL THEN (state ->> 'updated_ids')::oid[]
             ELSE ARRAY(SELECT id FROM unnest(counted_ids) WITH ORDINALITY AS tables (id, number) WHERE pg_stat_get_xact_tuples_inserted(id) > old_counts[number][1]) END);
     END IF;
 
-    IF scanned_ids <> '{}' AND state -> 'guards' @> '[{"kind": "code"}]' THEN
+    IF scanned_ids <> '{}' AND has_code_guard THEN
         PERFORM muster.record_possible_skips(write, (
             SELECT jsonb_agg(jsonb_build_object(
                 'table_id', id, 'functions', CASE WHEN has_change AND mutation_id <> 0 THEN state -> 'undeclared_code' ELSE '[]' END))

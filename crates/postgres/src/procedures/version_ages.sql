@@ -33,6 +33,12 @@ BEGIN
     INTO marked_xid, finished_xid, loaded_xid;
 END $$;
 
+-- Whether the version is from the load of a dump.
+CREATE OR REPLACE FUNCTION muster.is_loaded_version(row_xid xid, own_table_id oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM muster.load_marks WHERE table_id = own_table_id AND xmin = own_xid AND muster.is_xid_before(row_xid, next_xid));
+END $$;
+
 -- The 64-bit form of a recent xid.
 CREATE OR REPLACE FUNCTION muster.extend_xid(id xid) RETURNS bigint LANGUAGE sql STRICT
 RETURN pg_current_xact_id()::text::bigint + age(pg_current_xact_id()::xid) - age(id);

@@ -25,6 +25,25 @@ CREATE TABLE muster.possible_skips (
     PRIMARY KEY (subject, device_id, scope_hash)
 );
 
+-- A row that a device had not seen, and in which the undeclared `functions` of its writes have changed the columns `changed_names`. They
+-- compare none of `cleared_names`. Without `has_change`, those writes changed only times. Without `is_contested`, it may have seen the row.
+CREATE TABLE muster.unseen_rows (
+    subject       text COLLATE "C" NOT NULL,
+    device_id     uuid NOT NULL,
+    table_name    text COLLATE "C" NOT NULL,
+    row_hash      bytea NOT NULL,
+    code_hash     bytea NOT NULL,
+    functions     jsonb NOT NULL,
+    changed_names text[] NOT NULL,
+    cleared_names text[] NOT NULL,
+    has_change    boolean NOT NULL,
+    is_contested  boolean NOT NULL,
+    stream_id     uuid NOT NULL,
+    sequence      bigint NOT NULL,
+    recorded_at   timestamptz NOT NULL,
+    PRIMARY KEY (subject, device_id, table_name, row_hash, code_hash)
+);
+
 -- What a device's recent rejected write of `mutation` would have changed. A new session would need milliseconds for each mutation.
 CREATE TABLE muster.rejected_scopes (
     subject   text COLLATE "C" NOT NULL,
@@ -42,16 +61,23 @@ ALTER TABLE muster.restores ALTER epoch SET DEFAULT muster.get_epoch();
 
 CREATE INDEX ON muster.write_effects (subject, device_id, stream_id, sequence) WHERE effect ? 'skipped_write';
 
--- The push functions are created again after the migrations.
-DROP FUNCTION IF EXISTS muster.has_triggers, muster.list_constraint_guards, muster.read_conflicting_rows, muster.inspect_rows,
-    muster.list_used_tables, muster.trace_write, muster.find_conflict, muster.tolerates_sharing, muster.describe_doubts,
-    muster.calls_reading_function, muster.compares_stored_version, muster.describe_hidden_guards, muster.has_other_key, muster.is_other_row,
-    muster.calls_writing_function, muster.filter_hidden_writers, muster.may_share_row, muster.is_in_doubt, muster.add_seen_time,
-    muster.list_unknown_rejections, muster.list_seen_targets, muster.run_and_record_versions, muster.create_lower_text,
-    muster.create_lower_json, muster.list_lower_values, muster.list_nearby_values, muster.is_refused_by_value, muster.run_guard_trial,
-    muster.get_name_prefix, muster.are_amounts_or_stamps, muster.may_show_comparison, muster.is_only_stored, muster.are_only_stored,
-    muster.run_doubtful_mutation, muster.find_constraint_doubt, muster.has_key_violation_in_row, muster.has_skipping_statement,
-    muster.list_unknown_skips, muster.has_repeatable_error;
+-- The push functions are created again after the migrations. After `pg_restore --clean` of an older dump, a name has the forms of both versions.
+DO $$
+DECLARE
+    routine regprocedure;
+BEGIN
+    FOR routine IN
+        SELECT oid FROM pg_proc WHERE pronamespace = 'muster'::regnamespace AND proname = ANY ('{
+            has_triggers, list_constraint_guards, read_conflicting_rows, inspect_rows, list_used_tables, trace_write, find_conflict,
+            tolerates_sharing, describe_doubts, calls_reading_function, compares_stored_version, describe_hidden_guards, has_other_key, is_other_row,
+            calls_writing_function, filter_hidden_writers, may_share_row, is_in_doubt, add_seen_time, list_unknown_rejections, list_seen_targets,
+            run_and_record_versions, create_lower_text, create_lower_json, list_lower_values, list_nearby_values, is_refused_by_value,
+            run_guard_trial, get_name_prefix, are_amounts_or_stamps, may_show_comparison, is_only_stored, are_only_stored, run_doubtful_mutation,
+            find_constraint_doubt, has_key_violation_in_row, has_skipping_statement, list_unknown_skips, has_repeatable_error}')
+    LOOP
+        EXECUTE format('DROP FUNCTION %s', routine);
+    END LOOP;
+END $$;
 
 -- The roles of existing nodes keep working.
 DO $$
@@ -62,6 +88,6 @@ BEGIN
         SELECT grantee::regrole FROM pg_class, aclexplode(relacl)
         WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT' AND grantee NOT IN (0, relowner)
     LOOP
-        EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE ON muster.device_commits, muster.possible_skips, muster.rejected_scopes TO %s', node_role);
+        EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE ON muster.device_commits, muster.possible_skips, muster.unseen_rows, muster.rejected_scopes TO %s', node_role);
     END LOOP;
 END $$;
