@@ -4,7 +4,7 @@ The authors of the fixes found these by reading, or left them from earlier lists
 
 | Area | Gap |
 |---|---|
-| Dependent writes | After a link breaks between a commit and its verdicts, a write in doubt can be [rejected over its own device's update](omitted-checks-reject-later-write.md) with a trigger. An insert between the trace and the run can defeat an ordering guard whose index has an expression or is not a B-tree. While a write from before a device's restart is pending, a reported rejection counts if it is newer than [that write's basis](last-received-change-counted-as-unseen.md). The check of a table over 32 MB rejects its write after 3 s. A `DO NOTHING` that finds its row can reject contested edits of other rows. |
+| Dependent writes | While a write from before a device's restart is pending, a reported rejection counts if it is newer than [that write's basis](last-received-change-counted-as-unseen.md). A `DO NOTHING` that finds its row can reject contested edits of other rows. |
 | Access | A definition that only a catalog of 0.3.0 has is not checked for a JSON key that its device chooses. A token with `alg: Ed25519` is refused. |
 | Re-executed queries | A pending edit is not shown if its key comes through a join or a cast. |
 | Display | A count can differ from its list until the verdict. A restart forgets the bound of a hold, and late targets of over 2 MB. |

@@ -11,6 +11,8 @@ A transaction with all pending guards did not check the targets of its writes wi
 
 The omission is removed, which costs Wicklow [8 to 9% more CPU per write](../cost-per-write.md#the-omitted-checks-were-removed).
 
-By reading, the same history still rejects the write if no guard on an unshown value follows the update in its backlog, because such an update has never been checked.
+The same history still rejected the write if no guard on an unshown value followed the update. An independent test, by a model, also showed that without any fault: a backlog
+of 160 writes has two pushes, and only its own transaction can be repeated with the checks. So an update by key is now always checked if it can change a table whose
+deployed updates have a guard in a constraint (`muster.list_guarded_tables`). That costs such an update a lock and a savepoint of its own. An application without such a table pays nothing.
 
-Tests: `omitted_checks_reject_later_write.py`.
+Tests: `omitted_checks_reject_later_write.py`, `divided_backlog_rejects_valid_write.py`, and `own_version_is_seen_after_lost_verdict` in `backlog_check_cases.py`.

@@ -10,7 +10,7 @@ revision through a view. With 500 edits and 250 rejections, the backlog takes 34
 write, `muster.describe_rejections`, `muster.list_rejected_statements` and `muster.format_written_test`
 (postgres/src/procedures/dependencies.sql) then process all of the backlog's rejections again, so the time is writes times rejections.
 
-**Open.** Only the server knows which rows a view's guard reads, so each write's trial gets all earlier rejections. It needs the view's key
-to select them first. That was not tried.
+**Fix.** `muster.filter_rejections` leaves out a rejected update by key if each relation of the mutation that shows its table equates that key with another value.
+A write that is left without a rejection runs no trial. The filter still reads each listed rejection once per write.
 
 **Test.** `view_guard_backlog_takes_quadratic_time.py`

@@ -67,6 +67,23 @@ def comparison_of_columns_concerns_only_its_row(cluster: Cluster, has_trigger: b
     require_promise(rejections == [(1, "P0001"), (3, "dependency_rejected")] * has_trigger, f"the rejections are {rejections}")
 
 
+def own_version_is_seen_after_lost_verdict(cluster: Cluster, has_trigger: bool) -> None:
+    """The first write commits, and the link breaks before its verdict. No guard follows it in its push."""
+    device, proxy = open_offline_device(cluster), cluster.nodes[0].proxy
+    device.set_online(True)
+    device.wait_for_commits()
+    proxy.is_downstream_paused = has_trigger
+    device.run_mutation("set_high", id=1, high=10)
+    cluster.wait_for_value("SELECT high FROM shifts WHERE id = 1", 10)
+    device.set_online(False)
+    proxy.cut_connections()
+    proxy.is_downstream_paused = False
+    for high in (999, 20):
+        device.run_mutation("set_high", id=1, high=high)
+    rejections = push_backlog(device)
+    require_promise(rejections == [(2, "P0001")], f"the device is the only writer, and the rejections are {rejections}")
+
+
 def plain_writes_share_savepoints(cluster: Cluster, has_trigger: bool) -> None:
     """A missing row and a violation fall inside a shared savepoint."""
     device = open_offline_device(cluster)
@@ -79,4 +96,4 @@ def plain_writes_share_savepoints(cluster: Cluster, has_trigger: bool) -> None:
 
 
 run_cases(own_version_is_seen_after_early_commit, unseen_version_stays_unseen_after_early_commit, comparison_of_columns_concerns_only_its_row,
-          plain_writes_share_savepoints)
+          own_version_is_seen_after_lost_verdict, plain_writes_share_savepoints)

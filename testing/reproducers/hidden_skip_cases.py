@@ -98,6 +98,13 @@ def trigger_updates_other_table(cluster: Cluster, has_trigger: bool) -> None:
     check_edits(cluster, has_trigger, trigger, [create_line(1, seen=1, text="second"), create_line(2, seen=2, text="device")], ADD_LINE)
 
 
+def function_looks_up_its_row(cluster: Cluster, has_trigger: bool) -> None:
+    """The argument is the key of a line, which references the note."""
+    functions = create_functions("note_id := (SELECT lines.note_id FROM lines WHERE id = $1); seen := seen - 10;" + KEEP_SQL)
+    mutations = {"edit_body": "-- access: public\nSELECT edit_body(:id, 0, :seen, :text)"}
+    check_edits(cluster, has_trigger, functions, [(name, own | {"id": 100, "seen": own["seen"] + 10}) for name, own in create_edits()], mutations)
+
+
 def transaction_keeps_old_values(cluster: Cluster, has_trigger: bool) -> None:
     check_edits(cluster, has_trigger, create_functions(KEEP_SQL), create_edits(), is_transaction=True)
 
@@ -146,6 +153,7 @@ def own_total_is_found_by_reference(cluster: Cluster, has_trigger: bool) -> None
 
 
 run_cases(function_sets_time, function_counts_attempts, other_function_follows_old_values, other_function_follows_logged_conflict,
-          statement_follows_function, trigger_updates_other_table, transaction_keeps_old_values, transaction_logs_conflict,
+          statement_follows_function, trigger_updates_other_table, function_looks_up_its_row, transaction_keeps_old_values,
+          transaction_logs_conflict,
           transaction_has_conditional_statement, office_commits_during_skip, shared_totals_are_applied, unguarded_saves_are_applied,
           own_total_is_found_by_reference)

@@ -8,8 +8,12 @@ from access_support import wait_for_verdicts
 from harness import require_promise, run_cases
 
 SCHEMA = """
-CREATE TABLE revisions (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, owner_id int NOT NULL, note text NOT NULL, number int NOT NULL, body text NOT NULL);
-CREATE INDEX ON revisions ({index});
+CREATE EXTENSION btree_gist;
+CREATE TYPE state AS ENUM ('open');
+CREATE DOMAIN known_state AS state;
+CREATE TABLE revisions (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, owner_id int NOT NULL, note text NOT NULL, number int NOT NULL, body text NOT NULL,
+    branch text, state known_state NOT NULL DEFAULT 'open');
+CREATE INDEX ON revisions {index};
 INSERT INTO revisions (owner_id, note, number, body) VALUES (1, 'a', 1, 'first'), (1, 'b', 1, 'first'), (1, 'c', 1, 'first');
 CREATE SEQUENCE trace_count;
 CREATE FUNCTION edit_note(name text, owner int, seen int, new_body text) RETURNS void LANGUAGE plpgsql AS $$
@@ -32,7 +36,7 @@ LATEST_SQL = "FROM revisions WHERE owner_id = owner AND note = name ORDER BY num
 APPEND_SQL = f"INSERT INTO revisions (owner_id, note, number, body) SELECT owner, name, seen + 1, new_body WHERE seen >= (SELECT number {LATEST_SQL})"
 
 
-def check_edit(cluster, has_trigger, statement, index="owner_id, note, number", nulls="", office_sql=OFFICE_SQL):
+def check_edit(cluster, has_trigger, statement, index="(owner_id, note, number)", nulls="", office_sql=OFFICE_SQL):
     cluster.start(SCHEMA.format(index=index, statement=statement.format(nulls)), QUERIES, MUTATIONS)
     device = cluster.open_device("revisions")
     device.wait_for_commits()
@@ -60,11 +64,23 @@ def check_updated_row(cluster, has_trigger):
 
 
 def check_descending_index(cluster, has_trigger):
-    check_edit(cluster, has_trigger, APPEND_SQL, "note text_pattern_ops, owner_id DESC, number DESC NULLS LAST", "NULLS LAST")
+    check_edit(cluster, has_trigger, APPEND_SQL, "(note text_pattern_ops, owner_id DESC, number DESC NULLS LAST)", "NULLS LAST")
 
 
 def check_subtransaction(cluster, has_trigger):
     check_edit(cluster, has_trigger, APPEND_SQL, office_sql=f"SAVEPOINT edit; {OFFICE_SQL}; RELEASE edit")
 
 
-run_cases(check_appended_row, check_updated_row, check_descending_index, check_subtransaction)
+def check_null_prefix(cluster, has_trigger):
+    check_edit(cluster, has_trigger, APPEND_SQL.replace("ORDER BY", "AND branch IS NULL ORDER BY branch DESC,"), "(owner_id, note, branch, number)")
+
+
+def check_expression_prefix(cluster, has_trigger):
+    check_edit(cluster, has_trigger, APPEND_SQL.replace("note = name", "lower(note) = name"), "(owner_id, lower(note), number, state)")
+
+
+def check_distance_order(cluster, has_trigger):
+    check_edit(cluster, has_trigger, APPEND_SQL.replace("number DESC", "number <-> 1000000"), "USING gist (number, note)")
+
+
+run_cases(check_appended_row, check_updated_row, check_descending_index, check_subtransaction, check_null_prefix, check_expression_prefix, check_distance_order)

@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(key_count <= KEYS_PER_WRITE_MAX * WRITE_COUNT, f"the database has computed {key_count} keys for {WRITE_COUNT} writes")
 
 
-run_reproducer(check, known_failure="keys for")
+run_reproducer(check)

@@ -193,7 +193,7 @@ BEGIN
                 examined_ids := examined_ids || mutation_id;
                 commits_alone := commits_alone || (state ? 'commits_alone');
                 has_application_code := has_application_code OR state -> 'is_exclusive' = 'true';
-                records_commit := records_commit OR state ? 'precedes_guards' OR bases IS NOT NULL AND (write_count > 1 OR state ? 'guards');
+                records_commit := records_commit OR state ?| '{precedes_guards,updates_guarded_table}' OR bases IS NOT NULL AND (write_count > 1 OR state ? 'guards');
                 states := states || state;
                 state_number := cardinality(states);
             END IF;
@@ -268,12 +268,13 @@ BEGIN
             END IF;
             -- Its guard can match a version that undeclared code has failed to raise (hidden_skips.sql).
             follows_hidden_guard := state ?& '{guards,precedes_guards,keyed_statements}' AND muster.has_unshown_guard(basis, index);
-            is_observed := NOT is_lost AND (doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ? 'undeclared_code' AND state ? 'guards'
+            is_observed := doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ? 'undeclared_code' AND state ? 'guards'
                 OR follows_hidden_guard
-                OR basis IS NOT NULL AND (checks_targets OR state ? 'precedes_guards' OR state ? 'has_code' AND basis -> 'precedes_unshown_guard' = 'true')
+                OR basis IS NOT NULL
+                   AND (checks_targets OR state ?| '{precedes_guards,updates_guarded_table}' OR state ? 'has_code' AND basis -> 'precedes_unshown_guard' = 'true')
                    AND (state ? 'has_code' OR state ? 'keyed_statements' OR mutation_id = 0)
                    -- Among rows that all devices share, further checks would find few seen versions, and hold those rows for longer.
-                   AND (cardinality(unseen_xids) < 16 OR checks_targets));
+                   AND (cardinality(unseen_xids) < 16 OR checks_targets);
             IF is_observed OR is_lost OR is_traced THEN
                 IF doubt IS NOT NULL THEN
                     write_checks := coalesce(write_checks, '{}') || jsonb_build_object('doubt', jsonb_strip_nulls(doubt));
@@ -448,11 +449,11 @@ BEGIN
     unused := muster.advance_stream(push_subject, push_device_id, push_stream_id, first_sequence, decided_sequence);
     IF NOT is_traced OR NOT is_lost THEN
         unused := muster.mark_push();
-        IF records_commit THEN
-            -- The test below finds a new table if it concerns all writes.
-            unused := muster.record_device_commit(push_device_id, unchecked_ids, unseen_xids,
-                CASE WHEN decided_count = 1 OR column_version IS NULL OR follows_solitary_write THEN counted_ids END, basis);
-        END IF;
+    END IF;
+    IF records_commit AND (NOT is_traced OR NOT is_lost OR is_observed AND basis IS NOT NULL) THEN
+        -- The test below finds a new table if it concerns all writes.
+        unused := muster.record_device_commit(push_device_id, unchecked_ids, unseen_xids,
+            CASE WHEN decided_count = 1 OR column_version IS NULL OR follows_solitary_write THEN counted_ids END, basis);
     END IF;
     -- A statement may have waited for DDL that the first check could not see yet. A write that is alone may run DDL itself.
     IF decided_count > 1 AND muster.has_changed_code(code_version, column_version) OR muster.has_changed_state(examined_ids, states, decided_count > 1)

@@ -77,7 +77,7 @@ CREATE OR REPLACE FUNCTION muster.run_after_trials(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    rejections jsonb := checks -> 'rejected_writes';
+    rejections jsonb := muster.filter_rejections(mutation_id, arguments[argument_offset + 1:], checks -> 'rejected_writes');
     own_arguments text[];
     trial_checks jsonb;
     outcome jsonb;
@@ -88,6 +88,9 @@ DECLARE
     different_names text[];
     unstable_names text[];
 BEGIN
+    IF rejections IS NULL THEN
+        RETURN muster.run_recorded_mutation(mutation_id, arguments, argument_offset, checks - 'rejected_writes', (checks ->> 'device_id')::uuid);
+    END IF;
     SELECT own, jsonb_build_object('keys', ARRAY(
         SELECT muster.create_key(value, own) FROM jsonb_array_elements(statements))) || checks
     INTO own_arguments, checks FROM muster.find_mutation(mutation_id),

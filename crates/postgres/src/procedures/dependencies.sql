@@ -4,6 +4,10 @@
 -- A trial never makes an equality true, so it reaches no row that the claims exclude.
 -- These functions are PL/pgSQL, because PostgreSQL before 18 plans an SQL function at each call.
 
+-- The types whose equal values have equal texts, under a deterministic collation.
+CREATE OR REPLACE FUNCTION muster.list_canonical_types() RETURNS regtype[] LANGUAGE sql IMMUTABLE
+RETURN '{smallint, integer, bigint, uuid, text, varchar, date}'::regtype[];
+
 -- The key of a statement's target, or `{}` without one. A value that is not a plain argument is NULL.
 CREATE OR REPLACE FUNCTION muster.create_key(statement jsonb, arguments text[]) RETURNS jsonb
 LANGUAGE plpgsql IMMUTABLE AS $$
@@ -188,6 +192,33 @@ BEGIN
         WHERE indisunique AND indpred IS NULL AND indexprs IS NULL AND NOT EXISTS (
             SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0 : indnkeyatts - 1])
             AND (column_names ? CASE WHEN key_names IS NULL THEN attname ELSE key_names ->> attname END) IS NOT TRUE));
+END $$;
+
+-- Those of `rejections` whose rows the mutation may read, or NULL. A device lists every writer for a guard through a view. One is left
+-- out if it only updates rows by key, and each relation that shows their table has a column of that key equated with another value.
+CREATE OR REPLACE FUNCTION muster.filter_rejections(mutation_id bigint, arguments text[], rejections jsonb) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+    RETURN (
+        WITH reads AS MATERIALIZED (
+            SELECT table_id, key_names, (
+                       SELECT jsonb_object_agg(key, arguments[value::text::integer]) FROM jsonb_each(relation -> 'equalities')
+                       WHERE to_regtype(muster.find_argument_type(statement, value)) = ANY (muster.list_canonical_types())) AS texts
+            FROM muster.find_mutation(mutation_id), jsonb_array_elements(statements) AS statement, jsonb_array_elements(statement -> 'relations') AS relation,
+                 muster.list_column_origins(to_regclass(relation ->> 'table'), NULL)),
+        -- A rejection of `name` is relevant if it has the `texts` of one of these, by parameter.
+        matches AS MATERIALIZED (
+            SELECT name, coalesce((
+                       SELECT jsonb_strip_nulls(jsonb_object_agg(value, texts -> CASE WHEN key_names IS NULL THEN key ELSE key_names ->> key END))
+                       FROM jsonb_each_text(muster.describe_key(statement, parameter_names) -> 'parameters') WHERE is_update AND NOT statement -> 'written' ? key), '{}') AS texts
+            FROM muster.mutations CROSS JOIN jsonb_array_elements(statements) AS statement CROSS JOIN to_regclass(statement ->> 'table') AS written_id
+            CROSS JOIN LATERAL (SELECT statement ->> 'action' = 'Update' AND muster.is_plain_table(written_id) OFFSET 0) AS kinds (is_update)
+            LEFT JOIN reads ON table_id = written_id
+            WHERE name = ANY (ARRAY(SELECT DISTINCT jsonb_array_elements(rejections) ->> 'mutation')) AND (table_id IS NOT NULL OR is_update IS NOT TRUE))
+        SELECT jsonb_agg(rejection) FROM jsonb_array_elements(rejections) AS rejection
+        WHERE (rejection ->> 'mutation' = ANY (ARRAY(SELECT name FROM muster.mutations))) IS NOT TRUE OR EXISTS (
+            SELECT FROM matches WHERE name = rejection ->> 'mutation'
+              AND NOT EXISTS (SELECT FROM jsonb_each_text(texts) WHERE rejection -> 'arguments' ->> key <> value)));
 END $$;
 
 -- False only if no row of the table has the values of `key`.

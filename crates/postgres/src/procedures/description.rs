@@ -143,6 +143,12 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     let is_argument = |parameter_use: &ParameterUse| !parameters[parameter_use.parameter].is_claim;
     description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
     description["relation_count"] = outline.relations.len().into();
+    description["relations"] = (outline.relations.iter())
+        .map(|relation| {
+            let numbers = relation.equalities.iter().map(|(name, index)| (&**name, index + 1));
+            json!({"table": relation.table_sql, "equalities": Json::from_iter(numbers)})
+        })
+        .collect();
     let paired = outline.relations.iter().enumerate().flat_map(|(index, relation)| {
         (relation.paired_columns.iter()).map(
             move |name| json!({"table": relation.table_sql, "name": name, "is_target": index == 0}),
@@ -259,12 +265,31 @@ fn list_written_arguments(plan: &MutationPlan, outline: &StatementOutline) -> BT
 fn is_plain_computation(expr: &Expr, is_mixed: impl Fn(&Expr) -> bool) -> bool {
     use Function::*;
     match expr {
-        Expr::Cast { from, to, .. } => from.is_number() && to.is_number() || matches!(to, Type::Text(None)),
+        Expr::Cast { from, to, .. } => {
+            from.is_number() && to.is_number() || matches!(to, Type::Text(None))
+        }
         Expr::Call { function: Divide | Modulo, arguments, .. } => !is_mixed(&arguments[1]),
         Expr::Call { function, .. } => matches!(
             function,
-            Add | Subtract | Multiply | Negate | Abs | Round | Truncate | Floor | Ceiling | Greatest | Least | Coalesce
-                | Concatenate | Lower | Upper | Trim | ArrayAppend | ArrayPrepend | ArrayConcatenate | ArrayRemove
+            Add | Subtract
+                | Multiply
+                | Negate
+                | Abs
+                | Round
+                | Truncate
+                | Floor
+                | Ceiling
+                | Greatest
+                | Least
+                | Coalesce
+                | Concatenate
+                | Lower
+                | Upper
+                | Trim
+                | ArrayAppend
+                | ArrayPrepend
+                | ArrayConcatenate
+                | ArrayRemove
         ),
         _ => false,
     }
@@ -276,7 +301,8 @@ fn list_mixed_arguments(plan: &MutationPlan, statement: &Statement) -> BTreeSet<
         Expr::Parameter(index) if plan.may_be_version(*index) => Some(index + 1),
         _ => None,
     };
-    let is_mixed = |expr: &Expr| expr.has_column() && expr.contains(|part| get_version(part).is_some());
+    let is_mixed =
+        |expr: &Expr| expr.has_column() && expr.contains(|part| get_version(part).is_some());
     let mut numbers = BTreeSet::new();
     for (_, expr) in iter_assignments(statement) {
         if expr.contains(|part| is_mixed(part) && !is_plain_computation(part, is_mixed)) {

@@ -44,7 +44,7 @@ BEGIN
         FROM jsonb_each_text(nullif(statement -> 'key', 'null')), LATERAL (
             SELECT FROM pg_attribute LEFT JOIN pg_collation AS c ON c.oid = attcollation
             WHERE attrelid = to_regclass(statement ->> 'table') AND attname = key::name AND collisdeterministic IS NOT FALSE
-              AND atttypid = ANY ('{smallint, integer, bigint, uuid, text, varchar, date}'::regtype[]) OFFSET 0) AS attribute
+              AND atttypid = ANY (muster.list_canonical_types()) OFFSET 0) AS attribute
         WHERE statement -> 'has_unknown_targets' = 'false' AND value IS NOT NULL HAVING count(*) > 0);
 END $$;
 
@@ -104,26 +104,59 @@ END $$;
 -- Each call of the rejected and skipping writes whose verdicts the device may not have had when it made a write. `first_sequence`
 -- and `seen_at_us` are those of that write's basis. It is inlined.
 CREATE OR REPLACE FUNCTION muster.list_diverging_calls(own_subject text, device uuid, stream uuid, first_sequence bigint, seen_at_us bigint)
-RETURNS TABLE (code text, mutation text, arguments jsonb) LANGUAGE sql STABLE AS $$
+RETURNS TABLE (stream_id uuid, sequence bigint, code text, mutation text, arguments jsonb) LANGUAGE sql STABLE AS $$
     WITH writes AS NOT MATERIALIZED (
         SELECT subject, device_id, stream_id, sequence, xmin AS row_xid, rejected_at, code, mutation, arguments FROM muster.rejections
         UNION ALL
         SELECT subject, device_id, stream_id, sequence, xmin, recorded_at, 'skipped', effect #>> '{skipped_write,mutation}', effect #> '{skipped_write,arguments}'
         FROM muster.write_effects WHERE effect ? 'skipped_write'),
-    unknown AS NOT MATERIALIZED (
-        SELECT * FROM writes WHERE (subject, device_id, stream_id) = (own_subject, device, stream) AND sequence >= first_sequence
+    -- No push lasts a minute, so only the end of a stream that was in use since then is read.
+    ranges (own_stream, start) AS (
+        SELECT stream, first_sequence
         UNION ALL
-        -- PostgreSQL forgets the commit time of an old row. No push lasts a minute.
-        SELECT * FROM writes WHERE first_sequence = 0 AND (subject, device_id) = (own_subject, device) AND stream_id <> stream
-          AND muster.get_microseconds(coalesce(muster.find_commit_time(row_xid), rejected_at + interval '1 minute')) > seen_at_us)
-    SELECT code, CASE WHEN call IS NULL THEN mutation ELSE call ->> 'mutation' END, coalesce(call -> 'arguments', arguments)
-    FROM (SELECT code, mutation, arguments, jsonb_array_elements(coalesce(
+        SELECT stream_id, 1 + (SELECT coalesce(max(old.sequence), 0) FROM muster.rejections AS old
+                               WHERE (old.subject, old.device_id, old.stream_id) = (own_subject, device, earlier.stream_id)
+                                 AND muster.get_microseconds(rejected_at + interval '1 minute') <= seen_at_us)
+        FROM muster.write_streams AS earlier WHERE first_sequence = 0 AND (subject, device_id) = (own_subject, device) AND stream_id <> stream
+          AND muster.get_microseconds(updated_at + interval '1 minute') > seen_at_us),
+    unknown AS NOT MATERIALIZED (
+        SELECT recent.* FROM ranges, LATERAL (
+            SELECT * FROM writes WHERE (subject, device_id, stream_id) = (own_subject, device, own_stream) AND sequence >= start
+              -- PostgreSQL forgets the commit time of an old row.
+              AND (own_stream = stream OR muster.get_microseconds(coalesce(muster.find_commit_time(row_xid), rejected_at + interval '1 minute')) > seen_at_us)
+            OFFSET 0) AS recent)
+    SELECT stream_id, sequence, code, CASE WHEN call IS NULL THEN mutation ELSE call ->> 'mutation' END, coalesce(call -> 'arguments', arguments)
+    FROM (SELECT stream_id, sequence, code, mutation, arguments, jsonb_array_elements(coalesce(
               CASE WHEN mutation = '$transaction' THEN nullif(arguments -> 'calls', 'null') END, '[null]')) AS member FROM unknown) AS calls,
          LATERAL (SELECT nullif(member, 'null')) AS members (call)
 $$;
 
+-- A JSON array with each distinct `mutation` and `code` of muster.list_diverging_calls. It stores a long result, so that a backlog
+-- whose writes commit alone reads each of its rejections only a few times.
+CREATE OR REPLACE FUNCTION muster.summarize_diverging_calls(own_subject text, device uuid, stream uuid, own_first_sequence bigint, own_seen_at_us bigint)
+RETURNS jsonb LANGUAGE plpgsql AS $$
+DECLARE
+    stored muster.divergence_summaries;
+    read_count bigint;
+BEGIN
+    SELECT * INTO stored FROM muster.divergence_summaries
+    WHERE (subject, device_id, stream_id, first_sequence) = (own_subject, device, stream, own_first_sequence) AND seen_at_us IS NOT DISTINCT FROM own_seen_at_us;
+    SELECT count(stream_id), coalesce(max(sequence) FILTER (WHERE stream_id = stream), stored.last_sequence, 0), coalesce(jsonb_agg(DISTINCT call), '[]')
+    INTO read_count, stored.last_sequence, stored.calls FROM (
+        SELECT stream_id, sequence, jsonb_build_object('mutation', mutation, 'code', code)
+        FROM muster.list_diverging_calls(own_subject, device, stream, coalesce(stored.last_sequence + 1, own_first_sequence), own_seen_at_us)
+        UNION ALL SELECT NULL, NULL, jsonb_array_elements(stored.calls)) AS calls (stream_id, sequence, call);
+    IF read_count >= 16 THEN
+        INSERT INTO muster.divergence_summaries VALUES (own_subject, device, stream, own_first_sequence, own_seen_at_us, stored.last_sequence, stored.calls)
+        ON CONFLICT (subject, device_id) DO UPDATE
+        SET stream_id = stream, first_sequence = own_first_sequence, seen_at_us = own_seen_at_us, last_sequence = stored.last_sequence, calls = stored.calls;
+    END IF;
+    RETURN stored.calls;
+END $$;
+
 -- The scopes of the possible skips (skipped_rows.sql) whose verdicts the device may not have had at `basis`, each with `skipped_at_us`.
-CREATE OR REPLACE FUNCTION muster.list_possible_skips(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION muster.list_possible_skips(basis jsonb, own_subject text, device uuid, stream uuid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
     first_sequence bigint := basis -> 'first_sequence';
 BEGIN
@@ -151,7 +184,7 @@ DECLARE
 BEGIN
     FOR diverged IN
         SELECT mutation, array_agg(code) AS codes
-        FROM (SELECT DISTINCT mutation, code FROM muster.list_diverging_calls(own_subject, device, stream, first_sequence, seen_at_us)) AS calls
+        FROM jsonb_to_recordset(muster.summarize_diverging_calls(own_subject, device, stream, first_sequence, seen_at_us)) AS calls (mutation text, code text)
         GROUP BY mutation
     LOOP
         SELECT scopes INTO known_scopes FROM muster.rejected_scopes

@@ -13,7 +13,9 @@
 CREATE OR REPLACE FUNCTION muster.read_outlines() RETURNS jsonb LANGUAGE plpgsql VOLATILE AS $$
 BEGIN
     RETURN (
-        SELECT coalesce(jsonb_agg(DISTINCT to_jsonb(outline)), '[]') FROM muster.mutations, jsonb_to_recordset(statements) AS outline (
+        SELECT coalesce(jsonb_agg(DISTINCT to_jsonb(outline) || jsonb_build_object('applies_after_restore', applies_after_restore)), '[]')
+        FROM muster.mutations, jsonb_to_recordset(statements) AS outline (
+            mixed_arguments jsonb, paired_columns jsonb,
             "table" text, action text, updated jsonb, incremented jsonb, written_arguments jsonb, assigned_parameters jsonb,
             stored_arguments jsonb, inserted_constants jsonb, compared_columns jsonb, has_unknown_targets boolean, list_arguments jsonb));
 END $$;
@@ -67,6 +69,28 @@ BEGIN
     WHERE value @> written OR NOT statement -> 'stored_arguments' ? key AND NOT statement -> 'inserted_constants' ? key
         AND NOT statement -> 'incremented' ? key AND (statement ->> 'action' = 'Insert' AND statement -> 'updated' ? key
             OR NOT jsonb_path_query_array(statement, '$.assigned_parameters.*[*]') @> written);
+END $$;
+
+-- The tables whose deployed updates probably have a guard of the kind `constraint`. Reading those guards would take milliseconds per mutation.
+CREATE OR REPLACE FUNCTION muster.list_guarded_tables(mutations regclass) RETURNS oid[] LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT DISTINCT origin.table_id FROM jsonb_array_elements(muster.get_cached_outlines()) AS outline, muster.list_column_origins(CASE
+            WHEN outline -> 'applies_after_restore' = 'true' OR outline -> 'updated' = '[]' THEN NULL
+            WHEN outline -> 'mixed_arguments' <> '[]' OR outline -> 'paired_columns' <> '[]' OR EXISTS (
+                SELECT FROM muster.list_argument_columns(outline) AS stored,
+                     LATERAL (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (stored.table_id, column_number) OFFSET 0) AS attribute
+                WHERE outline -> 'updated' ? attname AND (
+                    EXISTS (SELECT FROM pg_constraint WHERE conrelid = stored.table_id AND contype = 'c' AND column_number = ANY (conkey) AND (cardinality(conkey) > 1 OR NOT is_bare))
+                    OR EXISTS (SELECT FROM pg_index WHERE indrelid = stored.table_id AND (indisunique OR indisexclusion) AND (column_number = ANY (indkey) OR 0 = ANY (indkey)))))
+            THEN to_regclass(outline ->> 'table') END, '*') AS origin
+        WHERE origin.table_id IS NOT NULL ORDER BY 1);
+END $$;
+
+-- It is cached as muster.has_cached_hidden_guard is. A missing table leaves its own versions unchecked.
+CREATE OR REPLACE FUNCTION muster.list_cached_guarded_tables() RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN muster.list_guarded_tables('muster.mutations');
 END $$;
 
 -- Whether the column is a reference or the whole primary key.
@@ -242,7 +266,7 @@ LANGUAGE plpgsql STABLE ROWS 1 SET plan_cache_mode = force_generic_plan AS $$
 #variable_conflict use_column
 BEGIN
     RETURN QUERY
-    SELECT * FROM muster.list_compared_columns(jsonb_build_array(statement))
+    SELECT * FROM muster.list_compared_columns(jsonb_build_array(statement), false)
     WHERE coalesce(column_name, '*') = '*' OR EXISTS (
         SELECT FROM pg_attribute WHERE attrelid = table_id AND attname = column_name::name AND NOT EXISTS (
             SELECT FROM pg_constraint WHERE conrelid = attrelid AND attnum = ANY (conkey)

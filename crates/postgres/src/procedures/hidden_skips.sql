@@ -52,11 +52,11 @@ BEGIN
            OR EXISTS (SELECT FROM jsonb_to_recordset(skips) AS skip (table_id oid, functions jsonb) WHERE functions IS NOT NULL AND (table_id = row_table_id) IS NOT FALSE));
 END $$;
 
--- The changes for the `unseen_rows` of a write with `arguments` and `targets`. A row without a primary key has none.
-CREATE OR REPLACE FUNCTION muster.describe_changes(unseen_rows jsonb, arguments text[], targets jsonb, context jsonb, seen_at_us bigint) RETURNS SETOF jsonb
+-- The changes for the result `run` of muster.find_replaced_rows, for a write with `targets`. A row without a primary key has none.
+CREATE OR REPLACE FUNCTION muster.describe_changes(run jsonb, targets jsonb, context jsonb, seen_at_us bigint) RETURNS SETOF jsonb
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-    literals text[] := ARRAY(SELECT quote_literal(unnest(muster.list_argument_values(arguments))));
+    literals text[] := ARRAY(SELECT quote_literal(jsonb_array_elements_text(run -> 'values')));
     skips jsonb := muster.list_possible_skips(context -> 'basis', context ->> 'subject', (context ->> 'device')::uuid, (context ->> 'stream_id')::uuid);
     replaced record;
     condition text;
@@ -73,7 +73,7 @@ DECLARE
     is_deleted boolean;
 BEGIN
     FOR replaced IN
-        SELECT member, own.* FROM jsonb_array_elements(unseen_rows) AS member, jsonb_to_record(member) AS own (table_id oid, kind text, old_values jsonb, new_values jsonb)
+        SELECT member, own.* FROM jsonb_array_elements(run -> 'unseen_rows') AS member, jsonb_to_record(member) AS own (table_id oid, kind text, old_values jsonb, new_values jsonb)
     LOOP
         condition := muster.format_key_condition(replaced.table_id, replaced.old_values);
         CONTINUE WHEN condition IS NULL;
@@ -99,7 +99,7 @@ BEGIN
             FROM (SELECT functions, has_change, changed_names, cleared_names, false AS is_table FROM unnest(records)
                   UNION ALL
                   SELECT functions, true, '{}', '{}', true FROM jsonb_to_recordset(skips) AS skip (table_id oid, functions jsonb, skipped_at_us bigint)
-                  WHERE functions IS NOT NULL AND (table_id = replaced.table_id) IS NOT FALSE AND is_contested) AS candidates
+                  WHERE functions IS NOT NULL AND (table_id = replaced.table_id) IS NOT FALSE AND (is_contested OR context -> 'functions' @> functions)) AS candidates
         LOOP
             further_names := further_names || earlier.names;
             is_refused := is_refused OR is_contested AND earlier.is_same_code AND NOT earlier.has_change AND earlier.changed_names = '{}' AND earlier.names <> '{}';
@@ -164,7 +164,8 @@ WHEN OTHERS OR assert_failure THEN
 END $$;
 
 -- Records the `changes` of a write with `accesses`. The record of a row that another writer has changed since starts anew.
-CREATE OR REPLACE FUNCTION muster.record_changes(changes jsonb[], accesses jsonb, context jsonb) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION muster.record_changes(changes jsonb[], accesses jsonb, context jsonb) RETURNS void
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     own_subject text := context ->> 'subject';
     device uuid := context ->> 'device';
@@ -219,7 +220,7 @@ BEGIN
             IF run -> 'unseen_rows' -> 0 IS NULL THEN
                 RETURN;
             END IF;
-            changes := ARRAY(SELECT muster.describe_changes(run -> 'unseen_rows', arguments, targets, context, seen_at_us));
+            changes := ARRAY(SELECT muster.describe_changes(run, targets, context, seen_at_us));
             IF is_probed OR NOT EXISTS (SELECT FROM unnest(changes) AS change WHERE change -> 'suspect_names' <> '[]' OR change -> 'is_refused' = 'true') THEN
                 PERFORM muster.record_changes(changes, run -> 'accesses', context) WHERE context -> 'functions' <> '[]';
                 RETURN;

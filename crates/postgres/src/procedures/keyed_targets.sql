@@ -69,7 +69,7 @@ EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation OR check_
     RETURN '[]';
 END $$;
 
--- The version of a target's row, and the texts of those columns that `statement` would change by an argument or an increment.
+-- The version of a target's row, and the texts of those columns that `statement` would change by an argument or an increment, or may change.
 CREATE OR REPLACE FUNCTION muster.read_target(target jsonb, statement jsonb, arguments text[], OUT row_xid xid, OUT row_tid tid, OUT changing_values jsonb)
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -78,7 +78,8 @@ BEGIN
                 CASE WHEN number IS NULL THEN 'true'
                      ELSE format('%I::text IS DISTINCT FROM %L::%s::text', attname, arguments[number], format_type(atttypid, atttypmod)) END, attname), '')
             FROM pg_attribute, CAST(statement -> 'stored_arguments' ->> attname AS integer) AS number
-            WHERE attrelid = (target ->> 'table_id')::oid AND statement -> 'updated' ? attname AND (number IS NOT NULL OR statement -> 'stepped' ? attname)),
+            WHERE attrelid = (target ->> 'table_id')::oid AND statement -> 'updated' ? attname AND (number IS NOT NULL OR statement -> 'stepped' ? attname
+                OR statement -> 'conditional' ? attname)),
         (target ->> 'table_id')::oid::regclass, target ->> 'condition')
     INTO row_xid, row_tid, changing_values;
 EXCEPTION WHEN data_exception OR check_violation OR not_null_violation OR insufficient_privilege THEN

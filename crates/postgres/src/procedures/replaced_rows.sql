@@ -1,6 +1,6 @@
 -- Finds the row versions that a write's code has replaced, without a trace. The statistics say how many rows of a table it has updated
 -- or deleted. Candidates come from the table's indexes, for the write's arguments and the references of its rows, and from a scan if the
--- table is small. A table is *accounted for* if as many candidates have been replaced by the write, so a missed row costs only precision.
+-- table is small or the write has scanned it. A table is *accounted for* if as many candidates have been replaced by the write, so a missed row costs only precision.
 
 -- Has the result of muster.run_mutation. With `fires_deferred_triggers`, it also runs what the write's commit would.
 CREATE OR REPLACE FUNCTION muster.run_with_triggers(
@@ -21,7 +21,7 @@ BEGIN
 END $$;
 
 -- Runs the write. The result has its `no_row_reason`, or its `accesses`: per `table_id`, the rows `inserted`, `updated` and `deleted`,
--- the number of `scans`, and whether it `is_read`.
+-- the number of `scans`, the `scanned_count` of the rows of its sequential ones, and whether it `is_read`.
 CREATE OR REPLACE FUNCTION muster.run_counted_mutation(mutation_id bigint, arguments text[], checks jsonb, device uuid, fires_deferred_triggers boolean)
 RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
@@ -32,7 +32,8 @@ BEGIN
         RETURN jsonb_build_object('no_row_reason', no_row_reason);
     END IF;
     RETURN (SELECT jsonb_build_object('accesses', coalesce(jsonb_agg(sums), '[]')) FROM (
-        SELECT table_id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(scans) AS scans, sum(scans + fetched) > 0 AS is_read
+        SELECT table_id, sum(inserted) AS inserted, sum(updated) AS updated, sum(deleted) AS deleted, sum(scans) AS scans, sum(scans + fetched) > 0 AS is_read,
+               coalesce(sum(fetched) FILTER (WHERE id = table_id), 0) AS scanned_count
         FROM muster.list_accesses(old_counters) GROUP BY table_id) AS sums);
 END $$;
 
@@ -58,7 +59,7 @@ DECLARE
 BEGIN
     RETURN ARRAY(
         SELECT condition FROM pg_index, LATERAL (
-            SELECT string_agg(comparison, ' AND ' ORDER BY number) FROM (
+            SELECT string_agg(comparison, ' AND ' ORDER BY number) || coalesce(' AND ' || pg_get_expr(indpred, indrelid), '') FROM (
                 SELECT number, comparison, bool_and(comparison IS NOT NULL) OVER (ORDER BY number) AS is_leading
                 FROM generate_series(0, least(indnkeyatts, column_count_max) - 1) AS number, LATERAL (SELECT (
                     SELECT quote_ident(attname) || ' = ANY (' || CASE
@@ -69,7 +70,7 @@ BEGIN
                     WHERE (attrelid, attnum, attcollation) = (indrelid, indkey[number], indcollation[number])
                       AND class.oid = indclass[number] AND class.oid < 16384 AND opcmethod = (SELECT oid FROM pg_am WHERE amname = 'btree')) OFFSET 0
                 ) AS columns (comparison)) AS comparisons WHERE is_leading) AS conditions (condition)
-        WHERE indrelid = table_id AND indisvalid AND indpred IS NULL AND condition IS NOT NULL
+        WHERE indrelid = table_id AND indisvalid AND condition IS NOT NULL
         GROUP BY condition ORDER BY bool_or(indisunique) DESC);
 END $$;
 
@@ -118,12 +119,12 @@ BEGIN
     WHERE CASE WHEN new_tid IS NULL THEN is_direct ELSE muster.is_running_xid(new_xid) END;
 END $$;
 
--- The texts of the references in the rows that were at `tids` before the write.
-CREATE OR REPLACE FUNCTION muster.list_references(table_id regclass, tids tid[]) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
+-- The texts of the references and the primary keys in the first rows that met `condition` before the write.
+CREATE OR REPLACE FUNCTION muster.list_references(table_id regclass, condition text) RETURNS SETOF text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN QUERY EXECUTE format('SELECT unnest(ARRAY[%s]::text[]) FROM ONLY %s WHERE ctid = ANY ($1)', (
+    RETURN QUERY EXECUTE format('SELECT unnest(ARRAY[%s]::text[]) FROM (SELECT * FROM ONLY %s WHERE %s LIMIT 256) AS own', (
         SELECT string_agg(format('concat(%I)', attname), ', ')
-        FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = table_id AND contype = 'f'), table_id) USING tids;
+        FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = table_id AND contype IN ('f', 'p')), table_id, condition);
 END $$;
 
 -- A query for a JSON object with the SQL literal of each column that is not generated, in the row that meets `condition`.
@@ -157,11 +158,13 @@ END $$;
 -- Completes the result of muster.run_counted_mutation, which has the write's `arguments` and its `targets` (keyed_targets.sql). Being
 -- STABLE, it has the snapshot from before the write if both are called in one statement. It searches the tables in which the write has
 -- changed more rows than its targets, and those of `searched_ids`. The other parameters are those of muster.classify_version. It adds:
+--   values        the result of muster.list_argument_values
 --   seen_ids      the tables that are accounted for, and in which the write has replaced only seen versions
 --   unseen_rows   the other results of muster.list_replaced_rows, each with its `kind` and the literals of its `old_values` and `new_values`
 CREATE OR REPLACE FUNCTION muster.find_replaced_rows(
     run jsonb, arguments text[], targets jsonb, searched_ids oid[], device uuid, seen_at_us bigint, unchecked_ids oid[], unseen_xids xid[])
-RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET enable_seqscan = off SET jit = off AS $$
+RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off
+SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     change_count_max CONSTANT integer := 1000;
     scanned_page_count_max CONSTANT integer := 64;
@@ -182,8 +185,8 @@ DECLARE
 BEGIN
     PERFORM muster.check_node_role();
     SELECT jsonb_agg(own) INTO tables FROM (
-        SELECT table_id, updated + deleted AS change_count, inserted - deleted AS growth, target_tids
-        FROM jsonb_to_recordset(run -> 'accesses') AS accesses (table_id oid, inserted bigint, updated bigint, deleted bigint), LATERAL (SELECT ARRAY(
+        SELECT table_id, updated + deleted AS change_count, inserted - deleted AS growth, scanned_count, target_tids
+        FROM jsonb_to_recordset(run -> 'accesses') AS accesses (table_id oid, inserted bigint, updated bigint, deleted bigint, scanned_count bigint), LATERAL (SELECT ARRAY(
             SELECT row_tid FROM jsonb_to_recordset(targets) AS keyed (row_table_id oid, row_tid tid) WHERE row_table_id = table_id)) AS own_targets (target_tids)
         WHERE CASE WHEN updated + deleted BETWEEN 1 AND change_count_max AND (updated + deleted > cardinality(target_tids) OR table_id = ANY (searched_ids))
                    THEN muster.is_readable_table(table_id) END) AS own;
@@ -191,22 +194,29 @@ BEGIN
         RETURN run;
     END IF;
     texts := muster.list_argument_values(arguments);
+    run['values'] := to_jsonb(texts);
     FOR round IN 1 .. last_round LOOP
         EXIT WHEN cardinality(accounted_ids) = jsonb_array_length(tables);
         IF round BETWEEN 2 AND last_round - 1 THEN
             new_texts := ARRAY(
-                SELECT muster.list_references(table_id, array_agg(tid)) FROM (
+                SELECT muster.list_references(table_id, format('ctid = ANY (%L)', array_agg(tid))) FROM (
                     SELECT row_table_id, row_tid FROM jsonb_to_recordset(targets) AS keyed (row_table_id oid, row_tid tid)
                     WHERE CASE WHEN row_tid IS NOT NULL THEN muster.is_readable_table(row_table_id) END
                     UNION ALL SELECT (own ->> 'table_id')::oid, (own ->> 'old_tid')::tid FROM unnest(replaced_rows) AS own) AS known (table_id, tid)
-                GROUP BY table_id EXCEPT SELECT unnest(texts));
+                GROUP BY table_id
+                -- The code can have looked its row up in another table.
+                UNION SELECT muster.list_references(table_id, lookup)
+                FROM jsonb_to_recordset(run -> 'accesses') AS accesses (table_id oid, updated bigint, is_read boolean),
+                     unnest(CASE WHEN round > 2 AND is_read AND updated = 0 AND muster.is_readable_table(table_id) THEN muster.list_search_conditions(table_id, texts) END) AS lookup
+                EXCEPT SELECT unnest(texts));
             CONTINUE WHEN new_texts = '{}';
             texts := texts || new_texts;
         END IF;
         FOR searched IN
-            SELECT * FROM jsonb_to_recordset(tables) AS own (table_id oid, change_count bigint, growth bigint, target_tids tid[]) WHERE table_id <> ALL (accounted_ids)
+            SELECT * FROM jsonb_to_recordset(tables) AS own (table_id oid, change_count bigint, growth bigint, scanned_count bigint, target_tids tid[])
+            WHERE table_id <> ALL (accounted_ids)
         LOOP
-            CONTINUE WHEN round = last_round AND pg_relation_size(searched.table_id) > scanned_page_count_max * current_setting('block_size')::integer;
+            CONTINUE WHEN round = last_round AND pg_relation_size(searched.table_id) / current_setting('block_size')::integer > scanned_page_count_max + searched.scanned_count / 4;
             found_rows := ARRAY(SELECT own FROM unnest(replaced_rows) AS own WHERE (own ->> 'table_id')::oid = searched.table_id);
             FOREACH condition IN ARRAY CASE WHEN round = last_round THEN '{true}' ELSE
                 ARRAY(SELECT format('ctid = ANY (%L)', searched.target_tids) WHERE round = 1 AND searched.target_tids <> '{}')
@@ -236,4 +246,7 @@ BEGIN
             'new_values', muster.read_row_now((replaced ->> 'table_id')::oid, 'ctid = ' || quote_literal(replaced ->> 'new_tid'))));
     END LOOP;
     RETURN run || jsonb_build_object('seen_ids', accounted_ids::text, 'unseen_rows', unseen_rows);
+-- The predicate of an index can call a function that needs the application's search_path.
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception THEN
+    RETURN run;
 END $$;

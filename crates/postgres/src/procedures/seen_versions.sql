@@ -99,12 +99,15 @@ CREATE OR REPLACE FUNCTION muster.run_observed_mutation(
 LANGUAGE plpgsql AS $$
 DECLARE
     start_time timestamptz;
+    -- It has a trace for its doubt, which has these `newer_change_ids`.
     is_traced boolean;
+    newer_change_ids oid[];
     doubt jsonb;
     -- The context of hidden_skips.sql.
     write jsonb;
     has_code_guard boolean := state -> 'guards' @> '[{"kind": "code"}]';
     fires_deferred_triggers boolean := state ? 'has_code' AND (checks ? 'is_call') IS NOT TRUE;
+    reads_values boolean := state ?| '{undeclared_code,has_conditional_version}';
     searched_ids oid[];
     -- The result of muster.run_counted_mutation or muster.run_inspected_mutation.
     run jsonb;
@@ -118,7 +121,9 @@ DECLARE
     row_table_id oid;
     kind text;
     present record;
-    -- Per element of `counted_ids`, the rows inserted, updated and deleted.
+    kept_names text[];
+    -- Per element of `table_ids`, the rows inserted, updated and deleted.
+    table_ids oid[];
     old_counts bigint[];
     position integer;
     accessed record;
@@ -143,12 +148,13 @@ BEGIN
         kind := muster.classify_version(row_xid, row_table_id, device, seen_at_us, unchecked_ids, unseen_xids);
         CONTINUE WHEN kind = 'seen';
         unseen_targets := coalesce(unseen_targets, '[]') || (target || jsonb_build_object(
-            'is_running', muster.is_running_xid(row_xid), 'is_unchecked', kind = 'unchecked', 'changing_values', CASE WHEN state ? 'undeclared_code'
+            'is_running', muster.is_running_xid(row_xid), 'is_unchecked', kind = 'unchecked', 'changing_values', CASE WHEN reads_values
                 THEN (muster.read_target(target, statements -> ((target -> 'number')::integer - 1), arguments)).changing_values END));
     END LOOP;
     IF counted_ids IS NULL THEN
         start_time := clock_timestamp();
-        is_traced := checks ? 'trace';
+        is_traced := checks ?& '{trace,doubt}';
+        newer_change_ids := coalesce(checks #> '{trace,doubt_trace}', checks -> 'trace') ->> 'newer_change_ids';
         doubt := CASE WHEN is_traced IS NOT TRUE THEN checks -> 'doubt' END;
         write := jsonb_build_object(
             'subject', own_subject, 'device', device, 'stream_id', stream, 'sequence', own_sequence, 'basis', basis,
@@ -167,9 +173,13 @@ BEGIN
         ELSIF doubt IS NOT NULL OR state ?| '{has_code,inexact_scopes}' THEN
             run := muster.run_counted_mutation(mutation_id, arguments, checks, device, fires_deferred_triggers);
         END IF;
-    ELSIF state ? 'has_code' THEN
+    END IF;
+    -- A statement can find the row that another transaction has inserted since the lock of its target.
+    table_ids := CASE WHEN run IS NOT NULL THEN NULL WHEN state ? 'has_code' THEN counted_ids
+                      WHEN jsonb_array_length(targets) > coalesce(cardinality(target_ids), 0) AND current_setting('track_counts') = 'on' THEN (state ->> 'updated_ids')::oid[] END;
+    IF table_ids IS NOT NULL THEN
         old_counts := ARRAY(
-            SELECT ARRAY[pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)] FROM unnest(counted_ids) AS id);
+            SELECT ARRAY[pg_stat_get_xact_tuples_inserted(id), pg_stat_get_xact_tuples_updated(id), pg_stat_get_xact_tuples_deleted(id)] FROM unnest(table_ids) AS id);
     END IF;
     no_row_reason := CASE WHEN run IS NULL THEN muster.run_with_triggers(mutation_id, arguments, argument_offset, checks, device, fires_deferred_triggers)
                           ELSE run ->> 'no_row_reason' END;
@@ -180,12 +190,12 @@ BEGIN
 
     IF old_counts IS NOT NULL THEN
         FOREACH position IN ARRAY ARRAY(
-            SELECT number::integer FROM unnest(counted_ids) WITH ORDINALITY AS tables (id, number)
+            SELECT number::integer FROM unnest(table_ids) WITH ORDINALITY AS tables (id, number)
             WHERE pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)
                 > old_counts[number][2] + old_counts[number][3] + coalesce(cardinality(array_positions(target_ids, id)), 0))
         LOOP
-            unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[counted_ids[position]]);
-            may_copy_row := may_copy_row OR pg_stat_get_xact_tuples_deleted(counted_ids[position]) > old_counts[position][3];
+            unchecked_ids := muster.add_ids(unchecked_ids, ARRAY[table_ids[position]]);
+            may_copy_row := may_copy_row OR pg_stat_get_xact_tuples_deleted(table_ids[position]) > old_counts[position][3];
         END LOOP;
     ELSIF run IS NOT NULL THEN
         FOR accessed IN
@@ -193,8 +203,9 @@ BEGIN
                    coalesce(cardinality(array_positions(target_ids, table_id)), 0) AS row_count
             FROM jsonb_to_recordset(run -> 'accesses') AS accesses (table_id oid, inserted bigint, updated bigint, deleted bigint, scans bigint, is_read boolean)
         LOOP
-            -- Each statement with a key accounts for one scan of its table.
-            IF accessed.is_read AND accessed.scans NOT BETWEEN 1 AND accessed.target_count
+            -- Each statement with a key accounts for one scan of its table, and for a change of the row that it has locked.
+            IF accessed.is_read AND (accessed.scans NOT BETWEEN 1 AND accessed.target_count
+                    OR accessed.updated + accessed.deleted > accessed.row_count AND accessed.row_count < accessed.target_count)
                 AND muster.is_in_scope(doubt, accessed.table_id, accessed.updated + accessed.deleted > 0)
             THEN
                 RAISE USING ERRCODE = 'MU105';
@@ -208,26 +219,26 @@ BEGIN
                     scanned_ids := scanned_ids || accessed.table_id;
                 END IF;
             ELSIF is_traced AND accessed.deleted > 0 THEN
-                may_copy_row := may_copy_row OR accessed.table_id = ANY ((checks #>> '{trace,newer_change_ids}')::oid[]);
+                may_copy_row := may_copy_row OR accessed.table_id = ANY (newer_change_ids);
             END IF;
             IF accessed.inserted > 0 THEN
                 inserted_ids := inserted_ids || accessed.table_id;
             END IF;
             has_change := has_change OR accessed.inserted + accessed.updated + accessed.deleted > 0;
         END LOOP;
-    ELSIF is_traced IS NOT TRUE AND jsonb_array_length(targets) < (state -> 'updating_count')::integer THEN
+    ELSIF is_traced IS NOT TRUE AND coalesce(cardinality(target_ids), 0) < (state -> 'updating_count')::integer THEN
         unchecked_ids := muster.add_ids(unchecked_ids, (state ->> 'updated_ids')::oid[]);
     END IF;
     IF counted_ids IS NOT NULL AND unseen_targets IS NULL AND may_copy_row IS NOT TRUE THEN
         RETURN;
     ELSIF is_traced THEN
-        unchecked_ids := muster.add_ids(unchecked_ids, (checks #>> '{trace,newer_change_ids}')::oid[]);
+        unchecked_ids := muster.add_ids(unchecked_ids, newer_change_ids);
     END IF;
 
     FOR index IN 0 .. coalesce(jsonb_array_length(unseen_targets), 0) - 1 LOOP
         target := unseen_targets -> index;
         statement := statements -> ((target -> 'number')::integer - 1);
-        present := muster.read_target(target, CASE WHEN state ? 'undeclared_code' THEN statement END, arguments);
+        present := muster.read_target(target, CASE WHEN reads_values THEN statement END, arguments);
         IF muster.is_in_scope(doubt, (target ->> 'row_table_id')::oid, present.row_tid IS DISTINCT FROM (target ->> 'row_tid')::tid)
             AND (doubt -> 'is_possible' = 'false' OR target -> 'is_unchecked' = 'false')
         THEN
@@ -242,15 +253,14 @@ BEGIN
         ELSIF present.row_tid <> (target ->> 'row_tid')::tid THEN
             unseen_xids := unseen_xids || present.row_xid;
         END IF;
+        CONTINUE WHEN has_skip OR write IS NULL;
+        kept_names := ARRAY(SELECT key FROM jsonb_each(nullif(target -> 'changing_values', 'null')) WHERE value = present.changing_values -> key);
         -- A trigger has kept a value that the row's last statement replaces, or the statement's own expression can have.
-        CONTINUE WHEN has_skip OR write IS NULL OR target -> 'is_unchecked' = 'true';
-        IF (
-            state ? 'has_conditional_version' AND statement -> 'conditional' <> '[]'
-            OR has_code_guard AND NOT EXISTS (
+        IF state ? 'has_conditional_version' AND statement -> 'conditional' <> '[]' AND (target -> 'is_unchecked' = 'false' OR to_jsonb(kept_names) @> (statement -> 'conditional'))
+            OR has_code_guard AND EXISTS (SELECT FROM unnest(kept_names) AS name WHERE statement -> 'stepped' ? name OR NOT statement -> 'conditional' ? name)
+               AND NOT EXISTS (
                 SELECT FROM jsonb_array_elements(targets) AS later
-                WHERE later @> jsonb_build_object('table_id', target -> 'table_id', 'condition', target -> 'condition') AND later -> 'number' > target -> 'number'
-            ) AND EXISTS (
-                SELECT FROM jsonb_each(nullif(target -> 'changing_values', 'null')) WHERE value = present.changing_values -> key))
+                WHERE later @> jsonb_build_object('table_id', target -> 'table_id', 'condition', target -> 'condition') AND later -> 'number' > target -> 'number')
         THEN
             PERFORM muster.record_skip(write, muster.describe_skip(mutation_id, arguments, (checks ->> 'call_ids')::bigint[]));
             has_skip := true;
@@ -260,7 +270,7 @@ BEGIN
         unchecked_ids := muster.add_ids(unchecked_ids, CASE
             WHEN run IS NOT NULL THEN inserted_ids
             WHEN old_counts IS NULL THEN (state ->> 'updated_ids')::oid[]
-            ELSE ARRAY(SELECT id FROM unnest(counted_ids) WITH ORDINALITY AS tables (id, number) WHERE pg_stat_get_xact_tuples_inserted(id) > old_counts[number][1]) END);
+            ELSE ARRAY(SELECT id FROM unnest(table_ids) WITH ORDINALITY AS tables (id, number) WHERE pg_stat_get_xact_tuples_inserted(id) > old_counts[number][1]) END);
     END IF;
 
     IF scanned_ids <> '{}' AND has_code_guard THEN

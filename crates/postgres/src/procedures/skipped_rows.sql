@@ -17,13 +17,15 @@ BEGIN
     WHERE statement -> 'updated' ? name OR muster.has_triggers(to_regclass(statement ->> 'table'), muster.get_events(statement));
 END $$;
 
--- The columns of tables that `statements` compare with an argument. `is_target` says that only the target's row is compared.
-CREATE OR REPLACE FUNCTION muster.list_compared_columns(statements jsonb) RETURNS TABLE (table_id oid, column_name text, is_target boolean)
-LANGUAGE plpgsql STABLE AS $$
+-- The columns of tables that `statements` compare with an argument, or also with another column, in which one can be stored.
+-- `is_target` says that only the target's row is compared.
+CREATE OR REPLACE FUNCTION muster.list_compared_columns(statements jsonb, includes_pairs boolean)
+RETURNS TABLE (table_id oid, column_name text, is_target boolean) LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN QUERY
     SELECT origin.table_id, origin_name, compared -> 'is_target' = 'true'
-    FROM (SELECT DISTINCT jsonb_path_query(statements, '$[*].compared_columns[*] ? (@ != null)')) AS columns (compared),
+    FROM (SELECT DISTINCT jsonb_path_query(statements, '$[*].compared_columns[*] ? (@ != null)')
+          UNION SELECT jsonb_path_query(statements, '$[*].paired_columns[*] ? (@ != null)') WHERE includes_pairs) AS columns (compared),
          muster.list_column_origins(to_regclass(compared ->> 'table'), compared ->> 'name') AS origin;
 END $$;
 
@@ -38,7 +40,7 @@ BEGIN
     RETURN (
         WITH compared AS MATERIALIZED (
             SELECT DISTINCT table_id, column_name
-            FROM jsonb_array_elements(muster.get_cached_outlines()) AS outline, muster.list_compared_columns(jsonb_build_array(outline))
+            FROM jsonb_array_elements(muster.get_cached_outlines()) AS outline, muster.list_compared_columns(jsonb_build_array(outline), false)
             WHERE outline -> 'compared_columns' <> '[]' AND CASE WHEN is_target THEN muster.has_version_form(outline, column_name) END),
         assigned AS (
             SELECT kind, table_id, column_name, statement ->> 'action' = 'Insert' AND (statement -> 'row_count' = 'null' OR statement -> 'key' <> 'null') AND 1 = (
@@ -104,7 +106,7 @@ BEGIN
     LOOP
         CONTINUE WHEN row_count >= muster.count_elements(statement, arguments);
         CONTINUE WHEN NOT EXISTS (SELECT FROM muster.list_skippable_columns(jsonb_build_array(statement))
-                                  JOIN muster.list_compared_columns(muster.get_cached_outlines()) USING (table_id, column_name));
+                                  JOIN muster.list_compared_columns(muster.get_cached_outlines(), true) USING (table_id, column_name));
         is_skip := true;
         IF EXISTS (
             SELECT FROM jsonb_array_elements(mutation.statements) AS later
@@ -112,7 +114,7 @@ BEGIN
                 SELECT FROM jsonb_each_text(muster.describe_key(statement) -> 'parameters')
                 WHERE later -> 'table' = statement -> 'table' AND arguments[value::integer] <> arguments[(muster.describe_key(later) -> 'parameters' ->> key)::integer])
               AND EXISTS (SELECT FROM muster.list_skippable_columns(jsonb_build_array(statement))
-                          JOIN muster.list_compared_columns(jsonb_build_array(later)) USING (table_id, column_name)))
+                          JOIN muster.list_compared_columns(jsonb_build_array(later), true) USING (table_id, column_name)))
         THEN
             RAISE 'call % of the transaction has skipped a row whose version a later call compares', statement -> 'call_number' USING ERRCODE = 'MU004';
         END IF;

@@ -18,6 +18,7 @@
 --   has_static_targets    present if muster.lock_static_targets can lock the rows of those
 --   rejects_without_changes    present if its function has changed nothing when it reports a missing row, unless it runs code
 --   precedes_guards       present if any deployed mutation can be in doubt without a condition or constraint that shows it
+--   updates_guarded_table    present if it can update a table of muster.list_guarded_tables
 --   may_skip, inexact_scopes, has_conditional_version    described in skipped_rows.sql
 --   effect_scope          the result of muster.describe_effect_scope
 --   name_version          the result of muster.read_name_version for `words` and `has_application_calls`
@@ -59,6 +60,7 @@ DECLARE
     has_code boolean;
     undeclared_code jsonb;
     scopes jsonb;
+    guarded_ids oid[];
     dependency_state jsonb := '{}';
     is_outdated boolean;
     has_application_calls boolean := false;
@@ -122,6 +124,10 @@ BEGIN
             'guards', (SELECT jsonb_agg(DISTINCT guard) FROM muster.list_guards(mutation_id, undeclared_code, scopes) AS guard),
             'precedes_guards', nullif(muster.has_cached_hidden_guard(), false))
             || muster.describe_updates(mutation.statements, has_code);
+        guarded_ids := muster.list_cached_guarded_tables();
+        IF guarded_ids <> '{}' AND (dependency_state ->> 'updated_ids')::oid[] && (guarded_ids || 0::oid) THEN
+            dependency_state['updates_guarded_table'] := 'true';
+        END IF;
         effect_scope := muster.describe_effect_scope(mutation.statements);
         words := ARRAY(SELECT DISTINCT unnest(words || (effect_scope ->> 'names')::name[]) ORDER BY 1);
     END IF;

@@ -202,7 +202,8 @@ BEGIN
         SELECT bool_or(basis_us IS NULL) IS TRUE, bool_or(basis_us IS NULL AND changed_count > 0) IS TRUE,
                string_agg(changed_tids, ','), coalesce(sum(changed_count), 0), coalesce(sum(lost_key_count), 0), min(basis_us),
                coalesce(sum(changed_count * number), 0), coalesce(sum((row_count - changed_count) * number), 0) FROM (
-            SELECT muster.find_version_basis(row_xid, $1, $2, $5, $6, $7) AS basis_us, row_xid::text::numeric AS number,
+            SELECT CASE WHEN muster.is_backup_version(row_xid, $2, $5, $6, $7) THEN muster.get_empty_basis()
+                        ELSE muster.find_version_basis(row_xid, $1, $2, $5, $6, $7) END AS basis_us, row_xid::text::numeric AS number,
                    count(*) AS row_count, count(key_condition) AS changed_count,
                    string_agg('"' || row_tid || '"', ',') FILTER (WHERE key_condition IS NOT NULL) AS changed_tids,
                    count(*) FILTER (WHERE CASE WHEN key_condition <> '' THEN NOT muster.has_row_now($1, key_condition) END) AS lost_key_count
@@ -218,21 +219,19 @@ BEGIN
 END $$;
 
 -- Completes the result of muster.run_with_locks. Being STABLE, it has the snapshot from before the write if both are called in
--- one statement. `targets` has the rows of muster.list_keyed_targets. A table counts as newer if it must read more than its last
--- `page_count_min` pages, and cannot within `timeout`.
-CREATE OR REPLACE FUNCTION muster.inspect_trace(trace jsonb, targets jsonb, lost_write jsonb, page_count_min integer, timeout interval) RETURNS jsonb
+-- one statement. `targets` has the rows of muster.list_keyed_targets. Unless a newer version `is_decisive`, a table
+-- counts as newer if it must read more than its last pages.
+CREATE OR REPLACE FUNCTION muster.inspect_trace(trace jsonb, targets jsonb, lost_write jsonb, is_decisive boolean) RETURNS jsonb
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     range_sql CONSTANT text := 'ctid >= ''(%s,0)'' AND ctid < ''(%s,0)''';
     chunk_page_count CONSTANT integer := 256;
-    deadline timestamptz := clock_timestamp() + timeout;
     used record;
     key_columns name[];
     conditions text[];
     inspected record;
     whole record;
     chunk record;
-    page_count bigint;
     end_page bigint;
     reads_other_rows boolean;
     newer_read_ids oid[] := '{}';
@@ -263,7 +262,8 @@ BEGIN
             SELECT false, 0 INTO used.is_whole, used.unlocked_count;
         ELSE
             conditions := ARRAY(SELECT format('ctid = ANY (%L)', used.tuples) WHERE used.tuples IS NOT NULL
-                                UNION ALL SELECT format(range_sql, page, page + 1) FROM unnest(used.pages) AS page);
+                                UNION ALL SELECT format(range_sql, min(page), max(page) + 1)
+                                FROM (SELECT page, page - dense_rank() OVER (ORDER BY page) AS run FROM unnest(used.pages) AS page) AS pages GROUP BY run);
         END IF;
         SELECT bool_or(has_newer_row) IS TRUE AS has_newer_row, bool_or(has_newer_change) IS TRUE AS has_newer_change,
                string_agg(changed_tids, ',') AS changed_tids, coalesce(sum(changed_count), 0) AS changed_count,
@@ -275,15 +275,13 @@ BEGIN
             -- A statement's conditions on the rows that it leaves out are no hidden guards.
             AND (used.scans BETWEEN 1 AND cardinality(array_positions((lost_write ->> 'target_ids')::oid[], used.id))) IS NOT TRUE;
         IF NOT inspected.has_newer_change AND (used.is_whole OR used.unlocked_count > 0) THEN
-            page_count := pg_relation_size(used.id) / current_setting('block_size')::integer;
-            end_page := page_count;
+            end_page := pg_relation_size(used.id) / current_setting('block_size')::integer;
             SELECT false AS has_newer_row, NULL::text AS changed_tids, 0::bigint AS changed_count, 0::bigint AS lost_key_count,
                    0::numeric AS changed_sum, 0::numeric AS unchanged_sum INTO whole;
             WHILE end_page > 0 AND NOT inspected.has_newer_change LOOP
                 chunk := muster.inspect_rows(used.id, format(range_sql, greatest(end_page - chunk_page_count, 0), end_page), key_columns, lost_write);
                 end_page := end_page - chunk_page_count;
-                inspected.has_newer_change := chunk.has_newer_change
-                    OR end_page > 0 AND page_count - end_page >= page_count_min AND clock_timestamp() > deadline;
+                inspected.has_newer_change := chunk.has_newer_change OR end_page > 0 AND NOT is_decisive;
                 inspected.basis_us := least(inspected.basis_us, chunk.basis_us);
                 SELECT whole.has_newer_row OR chunk.has_newer_row, nullif(concat_ws(',', whole.changed_tids, chunk.changed_tids), ''),
                        whole.changed_count + chunk.changed_count, whole.lost_key_count + chunk.lost_key_count,
@@ -333,9 +331,7 @@ BEGIN
     PERFORM set_config('muster.is_tracing', 'on', true);
     LOOP
         BEGIN
-            SELECT muster.inspect_trace(muster.run_with_locks(mutation_id, arguments, checks, device, unlocked_counts), targets, lost_write,
-                                        CASE WHEN is_checked THEN 4096 ELSE 0 END, CASE WHEN is_checked THEN interval '3 s' ELSE '0' END)
-            INTO trace;
+            SELECT muster.inspect_trace(muster.run_with_locks(mutation_id, arguments, checks, device, unlocked_counts), targets, lost_write, is_checked) INTO trace;
             RAISE USING ERRCODE = 'MU100';
         EXCEPTION WHEN SQLSTATE 'MU100' THEN
             NULL;

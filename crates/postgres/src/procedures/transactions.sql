@@ -95,6 +95,7 @@ BEGIN
             'updated_ids', ARRAY(SELECT DISTINCT unnest((state ->> 'updated_ids')::oid[]) FROM states)::text,
             'updating_count', (SELECT sum((state -> 'updating_count')::integer) FROM calls JOIN states USING (call_id)),
             'precedes_guards', nullif(bool_or(state ? 'precedes_guards'), false),
+            'updates_guarded_table', nullif(bool_or(state ? 'updates_guarded_table'), false),
             'may_skip', nullif(bool_or(state ? 'may_skip'), false),
             'has_conditional_version', nullif(bool_or(state ? 'has_conditional_version'), false),
             'inexact_scopes', (SELECT jsonb_agg(DISTINCT own) FROM states, jsonb_array_elements(state -> 'inexact_scopes') AS own),

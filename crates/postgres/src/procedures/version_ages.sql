@@ -91,16 +91,15 @@ RETURN CASE WHEN current_setting('track_commit_timestamp')::boolean THEN pg_xact
 -- before track_commit_timestamp was on. A replication origin supplies another server's time, so its transactions must also
 -- precede `finished_xid`.
 CREATE OR REPLACE FUNCTION muster.is_committed_by(row_xid xid, known_at_us bigint, marked_xid bigint, finished_xid bigint) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    committed_at_us bigint := muster.get_microseconds(muster.find_commit_time(row_xid));
-BEGIN
-    IF committed_at_us IS NULL THEN
-        RETURN muster.is_xid_before(row_xid, marked_xid);
-    END IF;
-    RETURN committed_at_us <= known_at_us
-        AND ((pg_xact_commit_timestamp_origin(row_xid)).roident = 0 OR muster.is_xid_before(row_xid, finished_xid));
-END $$;
+LANGUAGE sql RETURN CASE WHEN muster.find_commit_time(row_xid) IS NULL THEN muster.is_xid_before(row_xid, marked_xid)
+    ELSE muster.get_microseconds(muster.find_commit_time(row_xid)) <= known_at_us
+        AND ((pg_xact_commit_timestamp_origin(row_xid)).roident = 0 OR muster.is_xid_before(row_xid, finished_xid)) END;
+
+-- Whether the backup of `lost_write` has the version. A dump does not say which of its rows a device had shown.
+CREATE OR REPLACE FUNCTION muster.is_backup_version(row_xid xid, lost_write jsonb, marked_xid bigint, finished_xid bigint, loaded_xid bigint) RETURNS boolean
+LANGUAGE sql RETURN muster.is_xid_before(row_xid, loaded_xid) AND lost_write @> '{"branched_at_us": null, "has_seen_time": false}'
+    OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
+       AND (muster.is_xid_before(row_xid, (lost_write ->> 'declared_xid')::bigint) IS NOT FALSE OR muster.find_commit_time(row_xid) IS NULL);
 
 -- NULL if the version is newer than `lost_write`. Otherwise its basis: the first decision of the earliest replay of another device
 -- that made it, or on which it rests. The three xids are the results of muster.find_backup_xids.
@@ -108,10 +107,7 @@ CREATE OR REPLACE FUNCTION muster.find_version_basis(
     row_xid xid, table_id oid, lost_write jsonb, marked_xid bigint, finished_xid bigint, loaded_xid bigint)
 RETURNS bigint LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    -- A dump does not say which of its rows a device had shown.
-    IF muster.is_xid_before(row_xid, loaded_xid) AND lost_write @> '{"branched_at_us": null, "has_seen_time": false}'
-        OR muster.is_committed_by(row_xid, muster.get_shared_time(lost_write), marked_xid, finished_xid)
-           AND (muster.is_xid_before(row_xid, (lost_write ->> 'declared_xid')::bigint) IS NOT FALSE OR muster.find_commit_time(row_xid) IS NULL)
+    IF muster.is_backup_version(row_xid, lost_write, marked_xid, finished_xid, loaded_xid)
         OR lost_write ? 'doubt' AND muster.classify_own_version(row_xid, table_id, (lost_write ->> 'device')::uuid, NULL, NULL)
            IN ('seen', CASE WHEN lost_write #> '{doubt,is_possible}' = 'true' THEN 'unchecked' END)
         OR muster.get_microseconds(muster.find_commit_time(row_xid)) > (lost_write #>> '{doubt,skipped_at_us}')::bigint

@@ -294,7 +294,7 @@ pub async fn create_grant_sql(client: &Client, role: &str) -> Result<String, Err
         format!("GRANT INSERT ON muster.rejections, muster.lost_revocations TO {role}"),
         format!(
             "GRANT INSERT, UPDATE, DELETE ON muster.device_commits, muster.possible_skips, \
-             muster.unseen_rows, muster.rejected_scopes TO {role}"
+             muster.unseen_rows, muster.rejected_scopes, muster.divergence_summaries TO {role}"
         ),
         format!("GRANT INSERT ON muster.recovered_versions, muster.deletions TO {role}"),
         format!(

@@ -55,6 +55,68 @@ CREATE TABLE muster.rejected_scopes (
     PRIMARY KEY (subject, device_id, mutation)
 );
 
+-- The last long result of muster.summarize_diverging_calls for a device, which covers its stream up to `last_sequence`.
+CREATE TABLE muster.divergence_summaries (
+    subject        text COLLATE "C" NOT NULL,
+    device_id      uuid NOT NULL,
+    stream_id      uuid NOT NULL,
+    first_sequence bigint NOT NULL,
+    seen_at_us     bigint,
+    last_sequence  bigint NOT NULL,
+    calls          jsonb NOT NULL,
+    PRIMARY KEY (subject, device_id)
+);
+
+-- The skips of the devices, for another shard. A file of this one says nothing about the versions there.
+CREATE FUNCTION muster.export_skips(subjects text[], device_ids uuid[]) RETURNS jsonb LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object(
+        'possible_skips', ARRAY(SELECT to_jsonb(own) #- '{scope,file_id}' FROM unnest(subjects, device_ids) AS devices (subject, device_id)
+                                JOIN muster.possible_skips AS own USING (subject, device_id)),
+        'unseen_rows', ARRAY(SELECT own FROM unnest(subjects, device_ids) AS devices (subject, device_id) JOIN muster.unseen_rows AS own USING (subject, device_id)))
+$$;
+
+CREATE FUNCTION muster.import_skips(skips jsonb) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO muster.possible_skips AS old SELECT * FROM jsonb_populate_recordset(NULL::muster.possible_skips, skips -> 'possible_skips')
+    ON CONFLICT (subject, device_id, scope_hash) DO UPDATE
+    SET scope = excluded.scope, stream_id = excluded.stream_id, sequence = excluded.sequence, started_at = excluded.started_at
+    WHERE old.started_at < excluded.started_at;
+
+    INSERT INTO muster.unseen_rows AS old SELECT * FROM jsonb_populate_recordset(NULL::muster.unseen_rows, skips -> 'unseen_rows')
+    ON CONFLICT (subject, device_id, table_name, row_hash, code_hash) DO UPDATE
+    SET changed_names = excluded.changed_names, cleared_names = excluded.cleared_names, has_change = excluded.has_change,
+        is_contested = excluded.is_contested, stream_id = excluded.stream_id, sequence = excluded.sequence, recorded_at = excluded.recorded_at
+    WHERE old.recorded_at < excluded.recorded_at;
+$$;
+
+CREATE OR REPLACE FUNCTION muster.export_verdicts(device_subject text, device uuid) RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object(
+        'database_id', (SELECT id FROM muster.database_ids WHERE is_own),
+        'shard_key', (SELECT coalesce(last_key, shard_key) FROM muster.shard_devices WHERE (subject, device_id) = (device_subject, device)),
+        'streams', ARRAY(SELECT s FROM muster.write_streams AS s WHERE (subject, device_id) = (device_subject, device)),
+        'rejections', ARRAY(SELECT r FROM muster.rejections AS r WHERE (subject, device_id) = (device_subject, device)),
+        'effects', ARRAY(SELECT e FROM muster.write_effects AS e WHERE (subject, device_id) = (device_subject, device)),
+        'skips', muster.export_skips(ARRAY[device_subject], ARRAY[device]),
+        'claim_sets', ARRAY(SELECT c FROM muster.claim_sets AS c WHERE (subject, device_id) = (device_subject, device)),
+        'waits', ARRAY(SELECT w FROM muster.waiting_writes AS w WHERE (subject, device_id) = (device_subject, device)),
+        'origins', ARRAY(SELECT o FROM muster.stream_origins AS o WHERE (subject, device_id) = (device_subject, device)))::text
+$$;
+
+CREATE OR REPLACE FUNCTION muster.import_verdicts(verdicts text[]) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO muster.write_streams AS old
+    SELECT DISTINCT ON (subject, device_id, stream_id) new.*
+    FROM unnest(verdicts) AS shard, jsonb_populate_recordset(NULL::muster.write_streams, shard::jsonb -> 'streams') AS new
+    ORDER BY subject, device_id, stream_id, sequence DESC
+    ON CONFLICT (subject, device_id, stream_id) DO UPDATE
+    SET sequence = excluded.sequence, updated_at = excluded.updated_at, decisions = excluded.decisions
+    WHERE old.sequence < excluded.sequence;
+
+    INSERT INTO muster.rejections
+    SELECT new.* FROM unnest(verdicts) AS shard, jsonb_populate_recordset(NULL::muster.rejections, shard::jsonb -> 'rejections') AS new
+    ON CONFLICT DO NOTHING;
+
+    SELECT muster.import_skips(shard::jsonb -> 'skips') FROM unnest(verdicts) AS shard;
+$$;
+
 -- That of the server on which the restore was declared.
 ALTER TABLE muster.restores ADD epoch bigint;
 ALTER TABLE muster.restores ALTER epoch SET DEFAULT muster.get_epoch();
@@ -73,7 +135,8 @@ BEGIN
             calls_writing_function, filter_hidden_writers, may_share_row, is_in_doubt, add_seen_time, list_unknown_rejections, list_seen_targets,
             run_and_record_versions, create_lower_text, create_lower_json, list_lower_values, list_nearby_values, is_refused_by_value,
             run_guard_trial, get_name_prefix, are_amounts_or_stamps, may_show_comparison, is_only_stored, are_only_stored, run_doubtful_mutation,
-            find_constraint_doubt, has_key_violation_in_row, has_skipping_statement, list_unknown_skips, has_repeatable_error}')
+            find_constraint_doubt, has_key_violation_in_row, has_skipping_statement, list_unknown_skips, has_repeatable_error,
+            list_compared_columns}')
     LOOP
         EXECUTE format('DROP FUNCTION %s', routine);
     END LOOP;
@@ -88,6 +151,7 @@ BEGIN
         SELECT grantee::regrole FROM pg_class, aclexplode(relacl)
         WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT' AND grantee NOT IN (0, relowner)
     LOOP
-        EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE ON muster.device_commits, muster.possible_skips, muster.unseen_rows, muster.rejected_scopes TO %s', node_role);
+        EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE ON muster.device_commits, muster.possible_skips, muster.unseen_rows, muster.rejected_scopes,
+                        muster.divergence_summaries TO %s', node_role);
     END LOOP;
 END $$;

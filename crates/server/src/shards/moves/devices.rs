@@ -36,7 +36,7 @@ const ORIGINS_SQL: &str = "(
     WHERE sequence > covered_sequence)";
 
 /// Each table of the target, the source's rows for it, and what happens to a row that it has already.
-const TABLES: [(&str, &str, &str); 9] = [
+const TABLES: [(&str, &str, &str); 7] = [
     (
         "write_streams",
         "muster.write_streams",
@@ -51,19 +51,6 @@ const TABLES: [(&str, &str, &str); 9] = [
     ),
     ("rejections", "muster.rejections", "DO NOTHING"),
     ("write_effects", "muster.write_effects", "DO NOTHING"),
-    (
-        "possible_skips",
-        "(SELECT subject, device_id, scope_hash, scope - 'file_id' AS scope, stream_id, sequence, started_at FROM muster.possible_skips)",
-        "(subject, device_id, scope_hash) DO UPDATE
-         SET scope = excluded.scope, stream_id = excluded.stream_id, sequence = excluded.sequence, started_at = excluded.started_at",
-    ),
-    (
-        "unseen_rows",
-        "muster.unseen_rows",
-        "(subject, device_id, table_name, row_hash, code_hash) DO UPDATE
-         SET changed_names = excluded.changed_names, cleared_names = excluded.cleared_names, has_change = excluded.has_change,
-         is_contested = excluded.is_contested, stream_id = excluded.stream_id, sequence = excluded.sequence, recorded_at = excluded.recorded_at",
-    ),
     ("claim_sets", "muster.claim_sets", "DO NOTHING"),
     ("waits", "muster.waiting_writes", "DO NOTHING"),
     (
@@ -110,5 +97,10 @@ pub(super) async fn acquire_devices(
         target.execute(&sql, &[&row.get::<_, Option<&str>>(0)]).await
     }))
     .await?;
+    let row =
+        source.query_one("SELECT muster.export_skips($1, $2)::text", &[&subjects, &ids]).await?;
+    target
+        .execute("SELECT muster.import_skips($1::text::jsonb)", &[&row.get::<_, &str>(0)])
+        .await?;
     Ok(())
 }
