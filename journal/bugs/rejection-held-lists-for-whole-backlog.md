@@ -2,7 +2,7 @@
 
 **Found by** an independent test, by a model.
 
-**How it showed.** The first write of a backlog was rejected, and the last one edited the same row. At 200 kbit/s every list stayed `stale` for over 45 s, with its reassigned rows.
+**How it showed.** The first write of a backlog was rejected, and the last one edited the same row. At 200 kbit/s every list stayed `stale` for over 45 s, with its reassigned rows. A form that saved a reassigned row faster than the round trip extended the wait for ever.
 
 **Cause.** [The wait for that row's later verdict](row-leaves-with-rejection-and-returns.md) had no deadline.
 

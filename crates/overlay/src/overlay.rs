@@ -225,16 +225,24 @@ impl Overlay {
         display.map(Display::list_replaced_members).unwrap_or_default()
     }
 
-    /// Where the last result of query `id` may differ from the exact one.
-    pub fn list_undecided_rows(&self, id: QueryId) -> crate::UndecidedRows {
-        match self.queries.get(&id) {
-            Some(RegisteredQuery { members: Some(members), display: Some(display), .. }) => {
-                let mut peers = self.list_memberships();
-                peers.retain(|peer| peer.progress == members.progress);
-                display.list_undecided_rows(members, &peers, &self.log)
+    /// Where the last result of each of `part_ids` may differ from the exact one.
+    pub fn list_undecided_rows(&self, part_ids: &[QueryId]) -> Vec<crate::UndecidedRows> {
+        let find_part = |id| {
+            let query: &RegisteredQuery = self.queries.get(id)?;
+            query.members.as_ref().zip(query.display.as_ref())
+        };
+        let mut parts = Vec::from_iter(part_ids.iter().map(|id| {
+            let Some((members, display)) = find_part(id) else { return Default::default() };
+            let mut peers = self.list_memberships();
+            peers.retain(|peer| peer.progress == members.progress);
+            display.list_undecided_rows(members, &peers, &self.log)
+        }));
+        if parts.iter().any(|part| !part.rows.is_empty() || !part.unnamed_rows.is_empty()) {
+            for (part, id) in parts.iter_mut().zip(part_ids) {
+                find_part(id).inspect(|(members, _)| part.add_outdated_fields(members, &self.log));
             }
-            _ => Default::default(),
         }
+        parts
     }
 
     /// The keys of the rows in the last result of query `id` for which the memberships of the other

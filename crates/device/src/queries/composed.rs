@@ -204,12 +204,13 @@ impl Queries {
             let (held_keys, _) = self.store.load_retained_rows(key, record_id).unwrap_or_default();
             composed.composition.stored_keys = held_keys;
         }
+        let mut undecided_rows = self.overlay.list_undecided_rows(&input_ids).into_iter();
         let inputs = parts().zip(&input_ids).zip(&part_rows).map(|((part, &id), rows)| {
             Some(PartInput {
                 plan: &part.get_shown_binding()?.plan,
                 result: rows.0.as_deref()?,
                 replaced_members: self.overlay.list_replaced_members(id),
-                undecided_rows: self.overlay.list_undecided_rows(id),
+                undecided_rows: undecided_rows.next()?,
                 unlinked_keys: self.overlay.list_unlinked_rows(id, &input_ids),
                 ordinal: part.confirmed.as_ref()?.checkpoint.ordinal,
             })

@@ -142,7 +142,11 @@ impl Groups {
         key: &[u8],
         parameters: &[Value],
     ) -> Result<bool> {
-        let Some(former) = self.members.find_first(key) else { return Ok(false) };
+        let former = self
+            .members
+            .find_first(key)
+            .filter(|former| former.list_outdated_indexes(&grouping.keys).is_empty());
+        let Some(former) = former else { return Ok(false) };
         self.unknown_keys.has_undecided_member(former, &grouping.keys, parameters)
     }
 
@@ -164,6 +168,7 @@ impl Groups {
             is_unproven: first.is_unproven && !group.proven_members.is_positive(),
             siblings: Uncertainty::Certain,
             role: Role::Row,
+            outdated_columns: Vec::new(),
             ..first
         };
         row.partners.raise_to(group.siblings.get_greatest());

@@ -27,6 +27,7 @@ use self::part_rows::PartReader;
 use self::tuple::{Role, Tuple};
 use self::uncertainty::Uncertainty;
 use self::visibility::{Keys, Visibility, hash_key, keeps_keys};
+use crate::tables::{Key, encode_key};
 use crate::{QueryResult, Row, RowList, UndecidedRows};
 
 type Result<T> = std::result::Result<T, EvaluationError>;
@@ -50,6 +51,8 @@ struct PartState {
     replaced_members: RowList,
     /// The tuples of [`PartInput::undecided_rows`], in the order of their keys.
     undecided_tuples: Vec<Tuple>,
+    /// See [`UndecidedRows::outdated_fields`].
+    outdated_fields: BTreeMap<usize, BTreeMap<Key, Vec<usize>>>,
     /// By the key of a row.
     doubts: BTreeMap<Vec<u8>, Doubt>,
     ordinal: u64,
@@ -262,6 +265,7 @@ impl Composition {
                 result.is_complete,
                 parameters,
             ),
+            outdated_fields: undecided_rows.outdated_fields.clone(),
             doubts,
             ordinal: *ordinal,
         };
@@ -301,18 +305,35 @@ impl Composition {
                 self.partial_rows.count_change(tuple.has_partial_document, is_added);
             }
         }
-        let read_member = |(_, row): (_, &Arc<Row>)| {
+        let read_member = |row: &Row, state: &PartState| {
             let tuple = read_row(row, new);
+            let column_count = self.readers[index].column_count;
+            let outdated =
+                state.outdated_fields.range(..column_count).flat_map(|(&key_field, rows)| {
+                    let fields =
+                        rows.get(&encode_key([&tuple.values[key_field]])).into_iter().flatten();
+                    fields
+                        .filter(|&&field| field < column_count)
+                        .map(move |&field| [key_field, field])
+                });
             Tuple {
+                outdated_columns: outdated.collect(),
                 key: [&tuple.key[..], b"former"].concat(),
                 is_pending: true,
                 role: Role::Former,
                 ..tuple
             }
         };
-        for difference in RowList::iter_differences(&old.replaced_members, &new.replaced_members) {
-            changes.removed.extend(difference.old.map(read_member));
-            changes.added.extend(difference.new.map(read_member));
+        if old.outdated_fields == new.outdated_fields {
+            for difference in
+                RowList::iter_differences(&old.replaced_members, &new.replaced_members)
+            {
+                changes.removed.extend(difference.old.map(|(_, row)| read_member(row, &old)));
+                changes.added.extend(difference.new.map(|(_, row)| read_member(row, new)));
+            }
+        } else {
+            changes.removed.extend(old.replaced_members.iter().map(|row| read_member(row, &old)));
+            changes.added.extend(new.replaced_members.iter().map(|row| read_member(row, new)));
         }
         if old.undecided_tuples != new.undecided_tuples {
             for (tuples, others, is_added) in [(&old, new, false), (new, &old, true)] {

@@ -12,7 +12,7 @@ use crate::{Row, UndecidedRows};
 /// What decides the tuple of a part's row.
 #[derive(PartialEq)]
 pub(super) struct PartReader {
-    column_count: usize,
+    pub column_count: usize,
     rank_keys: Vec<SortKey>,
     /// See [`QueryPlan::list_formulas`].
     formulas: Vec<(usize, Expr)>,

@@ -17,6 +17,8 @@ pub(super) struct Tuple {
     pub default_columns: Vec<usize>,
     /// The columns with [`Cell::is_new_key`].
     pub new_key_columns: Vec<usize>,
+    /// For a former member, pairs of columns whose values no row has together: see [`crate::UndecidedRows::outdated_fields`].
+    pub outdated_columns: Vec<[usize; 2]>,
     /// Unique among the tuples of one step.
     pub key: Vec<u8>,
     pub sort_key: Vec<u8>,
@@ -167,6 +169,17 @@ impl Tuple {
         )
     }
 
+    /// The pairs of [`Self::outdated_columns`] that are among `exprs`, by their indexes there.
+    pub fn list_outdated_indexes(&self, exprs: &[Expr]) -> Vec<[usize; 2]> {
+        let find_index = |column| {
+            exprs
+                .iter()
+                .position(|expr| matches!(expr, Expr::Column(item) if item.column == column))
+        };
+        let pairs = self.outdated_columns.iter();
+        pairs.filter_map(|&[key, other]| Some([find_index(key)?, find_index(other)?])).collect()
+    }
+
     /// Records that a value with `uncertainty` has decided whether the tuple is present.
     pub fn doubt_presence(&mut self, uncertainty: Uncertainty) {
         self.presence.raise_to(uncertainty);
@@ -193,6 +206,7 @@ impl Tuple {
             predicted_columns: row.predicted_columns,
             default_columns: row.default_columns,
             new_key_columns: row.new_key_columns,
+            outdated_columns: self.list_outdated_indexes(columns),
             ..self
         })
     }

@@ -84,6 +84,12 @@ impl RetainedRoot {
         self.row.iter().flat_map(|row| row.value_ordinals.clone()).collect()
     }
 
+    pub fn set_value_ordinals(&mut self, ordinals: Vec<ValueOrdinals>) {
+        if let Some(row) = &mut self.row {
+            row.value_ordinals = ordinals;
+        }
+    }
+
     /// Makes it a row from before the mutations after `shown_id`, whose values in `fields` are unknown.
     pub fn without_values(mut self, fields: &[usize], shown_id: MutationId) -> Self {
         fields.iter().for_each(|&field| self.set_value(field, Value::Unknown, false));

@@ -50,7 +50,7 @@ impl<'a> Decider<'a> {
             return None;
         }
         // A rejection or a checkpoint can give an earlier deletion this target.
-        if self.rows.get_state(&root).is_deleted() {
+        if self.rows.get_state(&root).is_deleted() || self.is_removed_by_partner(key, previous) {
             return None;
         }
         let earlier = previous.entry.and_then(PendingEntry::get_retention);

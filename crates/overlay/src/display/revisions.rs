@@ -179,6 +179,11 @@ impl Display {
                 member,
                 Progress { watermark, ..self.shown_progress },
             );
+            root.set_value_ordinals(
+                (0..self.query.sources.len())
+                    .map(|source| previous.get_value_ordinals(source))
+                    .collect(),
+            );
             // The log can lose the writes that the checkpoint accepts, so the state must have their values.
             if let Some(shown) = previous.row.filter(|_| watermark > old_id) {
                 let (accepted, pending): (Vec<_>, _) =

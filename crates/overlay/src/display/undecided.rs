@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use muster_plan::{Expr, LinkKind, Truth, Value};
+use muster_plan::{ColumnRef, Expr, LinkKind, Truth, Value};
 
 use super::Display;
 use super::identities::Identity;
@@ -17,7 +17,7 @@ use crate::members::Members;
 use crate::mutation::FilteredStatement;
 use crate::query_rows::QueryRows;
 use crate::row_state::{Phase, RowState};
-use crate::tables::{Presence, RowId, is_unknown};
+use crate::tables::{Key, Presence, RowId, is_unknown};
 
 #[derive(Default)]
 pub struct UndecidedRows {
@@ -31,6 +31,56 @@ pub struct UndecidedRows {
     /// The keys of the shown rows that may not match. Each has whether the writes alone leave that
     /// unknown. Another row is predicted to match, or stays for its write.
     pub shown_keys: BTreeMap<Vec<u8>, bool>,
+    /// By a field with a primary key, and by the key of a written row: the fields whose confirmed values none of
+    /// these rows has together with that key. They include the key's own if the write has taken the row out.
+    pub(crate) outdated_fields: BTreeMap<usize, BTreeMap<Key, Vec<usize>>>,
+}
+
+impl UndecidedRows {
+    pub(crate) fn add_outdated_fields(&mut self, members: &Members, log: &Log) {
+        let unhashed = members.create_unhashed();
+        let rows = QueryRows::new(unhashed.as_ref().unwrap_or(members), log, &[]);
+        let query = rows.query;
+        for row in list_written_rows(&rows) {
+            let state = rows.get_state(&row);
+            for source in query.iter_sources(row.table) {
+                let compiled = &query.sources[source];
+                let (&[key_column], None | Some(LinkKind::InnerJoin)) =
+                    (&compiled.table.key[..], compiled.kind)
+                else {
+                    continue;
+                };
+                let get_value =
+                    |column| state.get_datum(column, Phase::AfterWithoutImages).get_certain_value();
+                let is_excluded =
+                    state.is_deleted() || query.test_filter(source, get_value) == Truth::NotTrue;
+                let is_changed = |&column: &ColumnRef| {
+                    column.source == source && state.is_changed(query.get_column_number(column))
+                };
+                let indexes = 0..query.plan.fields.len();
+                let is_outdated = |&index: &usize| {
+                    is_excluded || query.field_reads[index].columns.iter().any(is_changed)
+                };
+                let fields = Vec::from_iter(indexes.filter(is_outdated));
+                for (index, field) in query.plan.fields.iter().enumerate() {
+                    if let Expr::Column(column) = field.expr
+                        && !fields.is_empty()
+                        && iter_equal_columns(query, source, key_column)
+                            .any(|equal| equal == (column.source, query.get_column_number(column)))
+                    {
+                        let by_key = self.outdated_fields.entry(index).or_default();
+                        by_key.entry(row.key.clone()).or_default().extend(&fields);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn list_written_rows(rows: &QueryRows) -> HashSet<RowId> {
+    let QueryRows { query, log, range, .. } = rows;
+    let rows = log.iter_after(range.watermark).flat_map(|item| item.iter_written_rows());
+    rows.filter(|row| query.reads_table(row.table)).cloned().collect()
 }
 
 /// One query on the real tables, which the writes name, and the memberships of its position.
@@ -131,16 +181,10 @@ impl Search<'_> {
         }
     }
 
-    fn list_written_rows(&self) -> HashSet<RowId> {
-        let QueryRows { query, log, range, .. } = self.rows;
-        let rows = log.iter_after(range.watermark).flat_map(|item| item.iter_written_rows());
-        rows.filter(|row| query.reads_table(row.table)).cloned().collect()
-    }
-
     /// The roots of a written row with a hashed key, unless the device can name all of them.
     fn add_hashed_partners(&mut self) {
         let query = self.rows.query;
-        let mut rows = self.list_written_rows();
+        let mut rows = list_written_rows(self.rows);
         rows.retain(|row| self.members.query.hashed_tables.contains(&row.table));
         for row in rows {
             let state = self.rows.get_state(&row);
@@ -188,7 +232,7 @@ impl Search<'_> {
     fn add_statement_targets(&mut self) {
         let QueryRows { query, log, range, .. } = self.rows;
         let mut unknown_columns = HashSet::default();
-        for row in self.list_written_rows() {
+        for row in list_written_rows(self.rows) {
             let state = self.rows.get_state(&row);
             let sources = query.iter_sources(row.table);
             let columns = sources.flat_map(|source| &query.sources[source].table.columns);

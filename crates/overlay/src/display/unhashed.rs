@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use muster_plan::{Output, Truth, Value, copy_ranks};
+use muster_plan::{Action, Output, Truth, Value, copy_ranks};
 
 use super::decision::{Decider, Previous};
 use super::entry::{PendingEntry, Retention};
@@ -15,6 +15,7 @@ use crate::Row;
 use crate::compiled::Reads;
 use crate::evaluator::Evaluator;
 use crate::implication::have_equal_predicates;
+use crate::mutation::LoggedMutation;
 use crate::proof::{Outcome, Prover, Snapshot, Standard};
 use crate::query_rows::QueryRows;
 use crate::tables::{Key, is_unknown};
@@ -107,6 +108,42 @@ impl<'a> Decider<'a> {
             Some(PendingEntry { row: member.clone(), member, ..PendingEntry::default() })
         })?;
         Some(PendingEntry { is_displacing: false, depends_on_evidence: true, ..entry })
+    }
+
+    /// Whether a new write to a partner takes out a member whose own key is hashed. The entry has that partner's real
+    /// key, and no write can give the member another.
+    pub fn is_removed_by_partner(&self, key: &Key, previous: &Previous<'a>) -> bool {
+        let QueryRows { query, members, log, range, .. } = self.rows;
+        let (Some(table), Some(Unhashed { decider, .. })) =
+            (query.get_hashed_root_table(), self.unhashed)
+        else {
+            return false;
+        };
+        let unhashed = decider.rows.query;
+        let has_real_partners = (1..query.sources.len())
+            .all(|source| query.sources[source].table.id == unhashed.sources[source].table.id);
+        if !has_real_partners || members.get_row(key).is_none() {
+            return false;
+        }
+        let outcome = Prover::without_assumptions(self.own_snapshot)
+            .with_recent(previous.recent)
+            .test_root(key);
+        let columns = &unhashed.sources[0].relation_columns;
+        let may_relink = |mutation: &Arc<LoggedMutation>| {
+            let mut writes = mutation
+                .writes
+                .iter()
+                .filter(|write| write.row.table == table && write.action == Action::Update);
+            writes.any(|write| write.assignments.iter().any(|(column, _)| columns.contains(column)))
+                || mutation.list_filtered_statements().iter().any(|statement| {
+                    statement.table == table
+                        && statement.can_change_rows()
+                        && columns.iter().any(|&column| statement.is_assigned(column))
+                })
+        };
+        outcome.after == Truth::NotTrue
+            && outcome.is_recent
+            && !log.iter_after(range.watermark).any(may_relink)
     }
 
     /// Whether the query counts by a value that the entries have only as a hash.

@@ -186,6 +186,11 @@ test_scripts! {
     undo_cuts_an_accepted_row_that_its_write_had_moved_up,
     undo_cuts_an_inserted_row_that_its_write_had_moved_up,
     undo_cuts_a_written_row_that_its_write_had_moved_up,
+    undo_keeps_the_confirmed_value_of_a_partner,
+    #[should_panic(expected = "rule: Undo")]
+    undo_keeps_a_value_that_a_later_checkpoint_has_brought,
+    #[should_panic(expected = "rule: Undo")]
+    undo_gives_a_disputed_row_no_other_value,
     undo_restores_a_deleted_retained_row,
     undo_restores_a_retained_row_after_a_crash,
     undo_restores_a_retained_row_of_a_closed_query,
