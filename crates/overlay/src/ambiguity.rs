@@ -2,7 +2,7 @@
 //!
 //! A caller that waits briefly for the verdicts keeps its queries at one position, and avoids most holds.
 
-use muster_plan::Action;
+use muster_plan::{Action, Output};
 
 use crate::registered_query::RegisteredQuery;
 use crate::{MutationId, Overlay, QueryId};
@@ -34,14 +34,32 @@ impl Overlay {
     }
 
     /// The last mutation after `watermark` that writes a row which mutation `id` updates. The rejection of `id` can
-    /// take that row out of a result, and the later verdict can bring it back.
+    /// take that row out of a result, and the later verdict can bring it back. That needs a column of a condition or
+    /// of a window's order, or any column of a query that `is_input` of another.
     pub fn find_dependent_write(
         &self,
         id: MutationId,
         watermark: MutationId,
+        is_input: impl Fn(QueryId) -> bool,
     ) -> Option<MutationId> {
+        let may_admit = |table, column| {
+            self.queries.iter().any(|(&query_id, RegisteredQuery { query, .. })| {
+                let query = query.unhashed.as_ref().unwrap_or(query);
+                query.is_predicate_column(table, column)
+                    || query.iter_sources(table).any(|source| {
+                        let compiled = &query.sources[source];
+                        query.plan.limit.is_some() && compiled.order_columns.contains(&column)
+                            || (is_input(query_id)
+                                || matches!(query.plan.output, Output::Groups { .. }))
+                                && compiled.table.columns.contains(&column)
+                    })
+            })
+        };
         let writes = self.log.get_mutation(id)?.writes.iter();
-        let updates = writes.filter(|write| write.action == Action::Update);
+        let updates = writes.filter(|write| {
+            write.action == Action::Update
+                && write.assignments.iter().any(|&(column, _)| may_admit(write.row.table, column))
+        });
         updates
             .filter_map(|write| self.log.get_write_ids(&write.row, watermark).last().copied())
             .max()

@@ -109,8 +109,13 @@ impl Queries {
             let Some(id) = log.find_rejected_id(&rejection) else { continue };
             if rejections.insert(id, rejection).is_none() && id > decided_id {
                 is_ambiguous |= self.overlay.may_restore_rollback(id, watermark);
-                dependent_id =
-                    dependent_id.max(self.overlay.find_dependent_write(id, watermark).unwrap_or(0));
+                let is_input = |id| {
+                    self.by_id
+                        .get(&id)
+                        .is_some_and(|query| query.dependent_count + query.reader_count > 0)
+                };
+                let later_id = self.overlay.find_dependent_write(id, watermark, is_input);
+                dependent_id = dependent_id.max(later_id.unwrap_or(0));
             }
         }
 

@@ -191,19 +191,28 @@ fn a_rejected_claim_waits_for_the_late_verdict_on_an_edit_of_its_job() {
     for_each_source(|source| check_late_verdict_after_rejected_claim(source, false));
 }
 
+/// The rows of `my_jobs` after `duration_s`, in which `mutation` is rejected and a later edit of its job has no verdict.
+fn get_rows_after_rejection(source: Source, mutation: &str, duration_s: usize) -> String {
+    let mut backend = Backend::start(source, 2, &["my_jobs"]);
+    backend.mutate(mutation, 1);
+    backend.mutate("edit_job", 1);
+    backend.assign_job(2, OTHER_TECHNICIAN_ID);
+    backend.run_mutation(false);
+    for _ in 0..duration_s {
+        backend.send_checkpoint();
+        backend.script.advance_time(SECOND);
+    }
+    backend.get_rows("my_jobs")
+}
+
 #[test]
 fn a_rejection_that_waits_for_a_later_verdict_lets_the_lists_advance_within_30_s() {
-    for_each_source(|source| {
-        let mut backend = Backend::start(source, 2, &["my_jobs"]);
-        (0..2).for_each(|_| backend.mutate("edit_job", 1));
-        [1, 2].into_iter().for_each(|job| backend.assign_job(job, OTHER_TECHNICIAN_ID));
-        backend.run_mutation(false);
-        for _ in 0..25 {
-            backend.send_checkpoint();
-            backend.script.advance_time(SECOND);
-        }
-        assert_eq!(backend.get_rows("my_jobs"), "1*");
-    });
+    for_each_source(|source| assert_eq!(get_rows_after_rejection(source, "claim_job", 25), "1*"));
+}
+
+#[test]
+fn a_rejection_of_a_column_that_no_condition_reads_waits_for_no_later_verdict() {
+    assert_eq!(get_rows_after_rejection(Source::List, "edit_job", 4), "1*");
 }
 
 #[test]
