@@ -60,6 +60,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/24_dependent_writes.sql"),
     include_str!("migrations/25_table_origins.sql"),
     include_str!("migrations/26_mutation_states.sql"),
+    include_str!("migrations/27_copies.sql"),
 ];
 /// The versions of releases 0.3.0 and 0.4.0, which take the number of rows in `muster.migrations` for the version. Their
 /// nodes keep running beside the later migrations, which therefore only add to the schema. So an upgrade from either or

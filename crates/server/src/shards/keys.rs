@@ -6,17 +6,13 @@ use muster_plan::quote_literal;
 use muster_postgres::{Client, connect};
 use tokio_postgres::error::SqlState;
 
+use super::copies::{adopt_orphaned_streams, disown_shared_history, require_distinct_shards};
 use super::moves::release_moved_key;
-use super::{FENCE_PREFIX, GENERATION_SQL, Shards};
+use super::{EPOCHS_SQL, FENCE_PREFIX, GENERATION_SQL, Shards};
 use crate::ServerError;
 use crate::attachments::copy_named_files;
 
 const TAKEOVER_CONCURRENCY: usize = 16;
-const NEW_ID_SQL: &str = "UPDATE muster.database_ids SET is_own = false; \
-    INSERT INTO muster.database_ids VALUES (gen_random_uuid(), true); \
-    CALL muster.create_hash_secret(); \
-    DELETE FROM muster.shard_keys; \
-    UPDATE muster.shard_devices SET is_owned = false";
 const FENCE_SQL: &str = "SELECT muster.invalidate_table('muster', $1::text || $2::text)";
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -39,7 +35,7 @@ pub(super) async fn connect_shard(url: &str) -> Result<Client, ServerError> {
     Ok(client)
 }
 
-async fn connect_shards(urls: &[String]) -> Result<Vec<Client>, ServerError> {
+pub(super) async fn connect_shards(urls: &[String]) -> Result<Vec<Client>, ServerError> {
     try_join_all(urls.iter().map(|url| connect_shard(url))).await
 }
 
@@ -58,26 +54,6 @@ async fn read_keys(clients: &[Client]) -> Result<Vec<ShardKey>, ServerError> {
         }));
     }
     Ok(keys)
-}
-
-/// A shard's id and secret say which shard has decided a write, and so which one has lost it in a restore.
-pub(super) async fn require_distinct_shards(clients: &[Client]) -> Result<(), ServerError> {
-    let mut known = Vec::<(uuid::Uuid, Vec<u8>)>::new();
-    for (index, client) in clients.iter().enumerate() {
-        let sql = "SELECT id, secret FROM muster.database_ids, muster.hash_secret WHERE is_own";
-        let row = client.query_one(sql, &[]).await?;
-        let own: (uuid::Uuid, Vec<u8>) = (row.get(0), row.get(1));
-        if let Some(other_index) =
-            known.iter().position(|other| other.0 == own.0 || other.1 == own.1)
-        {
-            return Err(ServerError::Operation(format!(
-                "shards {other_index} and {index} have the same id or secret. If one began as a copy of \
-                 the other, stop its nodes and run this on it: {NEW_ID_SQL}"
-            )));
-        }
-        known.push(own);
-    }
-    Ok(())
 }
 
 /// Makes every shard serve the stores that have synchronized with any of them.
@@ -117,15 +93,19 @@ pub(super) async fn copy_restored_epochs(
     key: &str,
 ) -> Result<(), ServerError> {
     for client in clients {
-        let sql = "SELECT ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs UNION TABLE muster.source_epochs)
-            FROM muster.shard_keys WHERE shard_key = $1";
+        let sql = format!(
+            "SELECT to_jsonb(ARRAY(SELECT own FROM (
+                 SELECT epoch, id AS database_id FROM ({EPOCHS_SQL}) AS epochs, muster.database_ids WHERE is_own
+                 UNION TABLE muster.source_epochs) AS own))
+             FROM muster.shard_keys WHERE shard_key = $1"
+        );
         // The target's own epochs would outlast their loss in a restore.
         if !std::ptr::eq(client, target)
-            && let Some(row) = client.query_opt(sql, &[&key]).await?
+            && let Some(row) = client.query_opt(&sql, &[&key]).await?
         {
-            let sql = "INSERT INTO muster.source_epochs SELECT unnest($1::bigint[])
-                EXCEPT SELECT epoch FROM muster.clock_marks EXCEPT SELECT epoch FROM muster.epochs ORDER BY 1 ON CONFLICT DO NOTHING";
-            target.execute(sql, &[&row.get::<_, Vec<i64>>(0)]).await?;
+            let sql = "INSERT INTO muster.source_epochs SELECT * FROM jsonb_populate_recordset(NULL::muster.source_epochs, $1)
+                WHERE database_id <> (SELECT id FROM muster.database_ids WHERE is_own) ORDER BY 1 ON CONFLICT DO NOTHING";
+            target.execute(sql, &[&row.get::<_, serde_json::Value>(0)]).await?;
         }
         // A shard without a deployment has no functions, and no restore.
         let sql = "SELECT FROM muster.shard_keys WHERE shard_key = $1
@@ -137,6 +117,13 @@ pub(super) async fn copy_restored_epochs(
                 target.execute(sql, &[&row.get::<_, i64>(0), &row.get::<_, i64>(1)]).await?;
             }
         }
+    }
+    // A restore may have taken an epoch from its shard since the target learned of it.
+    for client in clients {
+        let sql = format!("SELECT id, ARRAY({EPOCHS_SQL}) FROM muster.database_ids WHERE is_own");
+        let row = client.query_one(&sql, &[]).await?;
+        let sql = "DELETE FROM muster.source_epochs WHERE database_id = $1 AND epoch <> ALL ($2)";
+        target.execute(sql, &[&row.get::<_, uuid::Uuid>(0), &row.get::<_, Vec<i64>>(1)]).await?;
     }
     Ok(())
 }
@@ -267,6 +254,8 @@ pub(super) async fn prepare_target(
     key: &str,
 ) -> Result<(), ServerError> {
     require_distinct_shards(clients).await?;
+    disown_shared_history(clients).await?;
+    adopt_orphaned_streams(clients, target).await?;
     share_database_ids(clients).await?;
     copy_revocations(clients, target).await?;
     copy_restored_epochs(clients, target, key).await?;
@@ -290,7 +279,7 @@ pub(super) async fn insert_key(
     // The clock keeps the generation above those that a restore of the last shard has lost.
     let sql = "INSERT INTO muster.shard_keys
         VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())),
-                (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores))
+                (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores), $2 > 0)
         ON CONFLICT (shard_key) DO UPDATE
         SET is_fenced = false, generation = excluded.generation, checked_restore_us = excluded.checked_restore_us
         RETURNING generation";

@@ -1,5 +1,6 @@
 //! Finding a token's shard.
 
+mod copies;
 mod keys;
 mod layout;
 mod moves;
@@ -38,6 +39,8 @@ const FENCE_PREFIX: &str = "shard key ";
 /// The generation of the key `$1`, which is 0 in the schema of an earlier version.
 const GENERATION_SQL: &str = "SELECT coalesce(max((to_jsonb(own) -> 'generation')::bigint), 0)
     FROM muster.shard_keys AS own WHERE shard_key = $1";
+const EPOCHS_SQL: &str =
+    "SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs";
 /// While a key may be about to change its shard, its devices wait for the next poll.
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long that interval applies after a fence.
@@ -53,6 +56,8 @@ struct ShardState {
     /// The time of its last declaration of a restore.
     restored_at_us: Option<i64>,
     epochs: Vec<i64>,
+    /// The epochs with a clock mark, or none if the shard is not upgraded yet.
+    repairable_epochs: Vec<i64>,
     /// Only for the own shard: the epochs of the shards from which keys have come.
     source_epochs: Vec<i64>,
     /// Only for the own shard: the rows of a key are being copied to it.
@@ -72,6 +77,7 @@ struct KeyState {
 }
 
 struct Shard {
+    url: String,
     connection: ControlConnection,
     is_own: bool,
     /// That of its URL in `shard_database_urls`.
@@ -89,6 +95,7 @@ impl Shard {
     fn new(url: &str) -> Self {
         let connection = ControlConnection::new(url, Durability::Replicated);
         Self {
+            url: url.to_owned(),
             connection,
             is_own: false,
             index: None,
@@ -100,15 +107,16 @@ impl Shard {
     }
 
     async fn refresh_state(&self) -> Result<(), ServerError> {
-        let sql = "SELECT (SELECT coalesce(jsonb_object_agg(shard_key, own), '{}') FROM muster.shard_keys AS own),
+        let sql = format!("SELECT (SELECT coalesce(jsonb_object_agg(shard_key, own), '{{}}') FROM muster.shard_keys AS own),
             (SELECT id FROM muster.database_ids WHERE is_own), (SELECT secret FROM muster.hash_secret),
             (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores),
             to_regclass('muster.takeovers') IS NOT NULL,
-            ARRAY(SELECT epoch FROM muster.clock_marks UNION SELECT epoch FROM muster.epochs";
+            ARRAY(SELECT epoch FROM muster.clock_marks WHERE NOT is_start AND to_regclass('muster.inherited_streams') IS NOT NULL),
+            ARRAY({EPOCHS_SQL}");
         // Another shard may not be upgraded yet.
         let sql = &match self.is_own {
             true => format!(
-                "{sql} UNION SELECT epoch FROM muster.moved_epochs), EXISTS (TABLE muster.key_copies), ARRAY(TABLE muster.source_epochs)"
+                "{sql} UNION SELECT epoch FROM muster.moved_epochs), EXISTS (TABLE muster.key_copies), ARRAY(SELECT epoch FROM muster.source_epochs)"
             ),
             false => format!("{sql}), false, ARRAY[]::bigint[]"),
         };
@@ -128,9 +136,10 @@ impl Shard {
             receipt_key,
             restored_at_us,
             has_takeovers: rows[0].get(4),
-            epochs: rows[0].get(5),
-            is_move_target: rows[0].get(6),
-            source_epochs: rows[0].get(7),
+            repairable_epochs: rows[0].get(5),
+            epochs: rows[0].get(6),
+            is_move_target: rows[0].get(7),
+            source_epochs: rows[0].get(8),
         }));
         Ok(())
     }
@@ -166,7 +175,7 @@ impl Shards {
         }
     }
 
-    /// Polls each shard by itself, so that one that is down delays no other, and runs the queued takeovers.
+    /// Polls each shard by itself, so that one that is down delays no other, and runs the queued takeovers and the repairs of copies.
     pub async fn refresh_periodically(&self, sessions: &SessionTable) {
         let polls = join_all(self.others.iter().chain([&self.own]).map(async |shard| {
             let mut handled_restore_us = None;
@@ -204,7 +213,7 @@ impl Shards {
                 tokio::time::sleep(MOVE_POLL_INTERVAL).await;
             }
         };
-        tokio::join!(polls, checks, self.run_takeovers());
+        tokio::join!(polls, checks, self.run_takeovers(), self.repair_copies());
     }
 
     /// Asks the other shards about each key that this one lists since a restore, and fences those that have moved.

@@ -10,7 +10,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio_postgres::types::{Json, Type};
 use uuid::Uuid;
 
-use super::{GENERATION_SQL, Shards};
+use super::{GENERATION_SQL, Shard, Shards};
 use crate::ServerError;
 use crate::connections::session::lock;
 
@@ -24,7 +24,8 @@ const QUEUE_DEVICE_COUNT_MAX: usize = 100_000;
 
 const RELEASE_SQL: &str = "
     SELECT highest_ballot, verdicts FROM unnest($1, $2) WITH ORDINALITY AS own (subject, device_id, ordinal),
-    LATERAL muster.release_device(subject, device_id, $3) ORDER BY ordinal";
+    LATERAL muster.release_device(subject, device_id, $3)
+    WHERE (SELECT set_config('muster.acquirer_id', $4::text, true)) IS NOT NULL ORDER BY ordinal";
 const ACQUIRE_SQL: &str = "
     SELECT muster.acquire_device(subject, device_id, $3, key, ARRAY(SELECT json_array_elements_text(verdicts)))
     FROM unnest($1, $2, $4, $5) WITH ORDINALITY AS own (subject, device_id, key, verdicts, ordinal) ORDER BY ordinal";
@@ -112,6 +113,15 @@ impl Shards {
         &self,
         takeovers: &[&Takeover],
     ) -> Result<Vec<bool>, ServerError> {
+        // A shard that has not answered yet may be a copy too.
+        let shards = self.others.iter().chain([&self.own]);
+        let unread = shards.filter(|shard| shard.state.load().database_id.is_none());
+        try_join_all(unread.map(Shard::refresh_state)).await?;
+        if self.has_unrepaired_copy() {
+            return Err(ServerError::Operation(
+                "a shard still has the history of the one from which it was copied".into(),
+            ));
+        }
         let mut are_taken = vec![false; takeovers.len()];
         let (mut indexes, mut highest_ballot) = (Vec::from_iter(0..takeovers.len()), 0);
         for _ in 0..ATTEMPT_COUNT_MAX {
@@ -158,10 +168,12 @@ impl Shards {
     ) -> Result<Vec<Option<i64>>, ServerError> {
         let (subjects, ids): (Vec<_>, Vec<_>) =
             takeovers.iter().map(|takeover| (&*takeover.subject, takeover.device_id)).unzip();
+        let own_id = self.own.state.load().database_id.unwrap_or_default();
         let parameters = [
             (&subjects as _, Type::TEXT_ARRAY),
             (&ids as _, Type::UUID_ARRAY),
             (&ballot as _, Type::INT8),
+            (&own_id as _, Type::UUID),
         ];
         let releases =
             self.others.iter().map(|shard| shard.connection.query(RELEASE_SQL, &parameters));

@@ -23,8 +23,8 @@ ALTER TABLE muster.key_copies ADD was_purged boolean NOT NULL DEFAULT false;
 -- The shard's last restore at the time when no other shard had a later assignment of the key.
 ALTER TABLE muster.shard_keys ADD checked_restore_us bigint;
 
--- The epochs of the shards from which keys have come.
-CREATE TABLE muster.source_epochs (epoch bigint PRIMARY KEY);
+-- The epochs of the shards from which rows have come.
+CREATE TABLE muster.source_epochs (epoch bigint PRIMARY KEY, database_id uuid NOT NULL);
 
 DROP FUNCTION muster.check_move(bigint, boolean, boolean, boolean, boolean);
 

@@ -21,9 +21,10 @@ use uuid::Uuid;
 
 pub use self::purge::purge_shard_key;
 use self::rows::{Copier, CopyPosition};
+use super::copies::require_distinct_shards;
 use super::keys::{
     connect_shard, copy_restored_epochs, copy_revocations, finish_assignment, get_shard,
-    insert_key, lock_key, mark_fenced, prepare_target, read_generations, require_distinct_shards,
+    insert_key, lock_key, mark_fenced, prepare_target, read_generations,
 };
 use super::layout::{LAYOUT_FILE, Layout};
 use crate::ServerError;
@@ -222,7 +223,8 @@ async fn begin_move(
             owners.push(index);
         }
     }
-    let source_index = match owners.iter().copied().max_by_key(|&index| generations[index]) {
+    // Of equal generations, the earlier shard serves the key.
+    let source_index = match owners.iter().copied().rev().max_by_key(|&index| generations[index]) {
         None => return Err(create_error(format!("no shard has the key {key:?}"))),
         Some(index) if index == target_index => return Ok(()),
         Some(index) => index,
