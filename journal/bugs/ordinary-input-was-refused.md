@@ -17,4 +17,3 @@ replication client of our own would delete `route_replication`.
   would then rebuild its views after each ordinary restart, and a killed node's slot would remain.
 - The binder keeps forged and copied offers out of the register of early data, but anyone can get a ticket. An entry could be
   dropped when its connection ends without a valid token. That needs a handle from the gate to the session.
-- A token whose own header says `Ed25519` is refused, because `jsonwebtoken` 12 cannot parse it.

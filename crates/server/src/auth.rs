@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Header, Validation};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use muster_plan::{JsonObject, Parameter};
 use muster_protocol::{ErrorCode, WireError};
 use serde_json::Value;
@@ -64,8 +66,9 @@ impl Verifier {
         if text.len() > TOKEN_SIZE_MAX {
             return Err(refuse_token(format_args!("it exceeds {TOKEN_SIZE_MAX} bytes")));
         }
-        let header = jsonwebtoken::decode_header(text)
-            .map_err(|_| refuse_token("its header is not that of a signed JWT"))?;
+        let header =
+            (jsonwebtoken::decode_header(text).ok().or_else(|| decode_ed25519_header(text)))
+                .ok_or_else(|| refuse_token("its header is not that of a signed JWT"))?;
         if !self.config.algorithms.contains(&header.alg) {
             return Err(refuse_token(format_args!("algorithm {:?} is not accepted", header.alg)));
         }
@@ -114,11 +117,10 @@ impl Verifier {
             if ids.is_some_and(|(expected, actual)| expected != actual) {
                 continue;
             }
-            match jsonwebtoken::decode::<Box<RawValue>>(text, &key.decoding_key, &validation) {
-                Ok(data) => {
+            match decode_payload(text, &key.decoding_key, &validation) {
+                Ok(payload) => {
                     return Some(
-                        create_token(&data.claims, key)
-                            .and_then(|token| self.check_audience(token)),
+                        create_token(&payload, key).and_then(|token| self.check_audience(token)),
                     );
                 }
                 Err(error) if ids.is_none() && *error.kind() == ErrorKind::InvalidSignature => {}
@@ -156,6 +158,45 @@ impl Verifier {
             _ => refuse_token("it is not a signed JWT"),
         }
     }
+}
+
+/// RFC 9864 names EdDSA after its curve, and `jsonwebtoken` cannot parse such a header.
+fn decode_ed25519_header(text: &str) -> Option<Header> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.split_once('.')?.0).ok()?;
+    let mut header: Value = serde_json::from_slice(&bytes).ok()?;
+    *header.get_mut("alg").filter(|name| **name == "Ed25519")? = "EdDSA".into();
+    serde_json::from_value(header).ok()
+}
+
+/// Verifies the signature of the token `text`, and validates its claims.
+fn decode_payload(
+    text: &str,
+    key: &DecodingKey,
+    validation: &Validation,
+) -> jsonwebtoken::errors::Result<Box<RawValue>> {
+    if jsonwebtoken::decode_header(text).is_ok() {
+        return Ok(jsonwebtoken::decode(text, key, validation)?.claims);
+    }
+    let (message, signature) = text.rsplit_once('.').ok_or(ErrorKind::InvalidToken)?;
+    let (_, payload) = message.split_once('.').ok_or(ErrorKind::InvalidToken)?;
+    if !jsonwebtoken::crypto::verify(signature, message.as_bytes(), key, Algorithm::EdDSA)? {
+        return Err(ErrorKind::InvalidSignature.into());
+    }
+    // The library validates claims only in a token that it verifies, so the verified payload gets a header that it knows.
+    let (secret, mut validation) = ([0; 32], validation.clone());
+    validation.algorithms = vec![Algorithm::HS256];
+    let message = format!("{}.{payload}", BASE64_URL_SAFE_NO_PAD.encode(r#"{"alg":"HS256"}"#));
+    let signature = jsonwebtoken::crypto::sign(
+        message.as_bytes(),
+        &EncodingKey::from_secret(&secret)?,
+        Algorithm::HS256,
+    )?;
+    Ok(jsonwebtoken::decode(
+        format!("{message}.{signature}"),
+        &DecodingKey::from_secret(&secret)?,
+        &validation,
+    )?
+    .claims)
 }
 
 fn create_token(payload: &RawValue, key: &Arc<VerificationKey>) -> Result<Token, WireError> {

@@ -122,7 +122,7 @@ fn tokens_of_another_implementation_are_verified_unless_their_key_is_weak() {
     cluster.add_node(|config| {
         config.auth.jwks_file = Some(jwks_path);
         config.auth.algorithms =
-            ["RS256", "PS256", "ES256", "ES384"].map(|name| name.parse().unwrap()).into();
+            ["RS256", "PS256", "ES256", "ES384", "EdDSA"].map(|name| name.parse().unwrap()).into();
     });
     let open = |token: &Json| {
         RawConnection::open(&cluster.nodes[0], create_hello(token.as_str().unwrap(), Vec::new()))
@@ -130,7 +130,10 @@ fn tokens_of_another_implementation_are_verified_unless_their_key_is_weak() {
     for token in issuer["accepted"].as_array().unwrap() {
         open(token).receive_checkpoint();
     }
-    assert_contains(&open(&issuer["refused"][0]).receive_close().message, "no key of the issuer");
+    let causes = ["no key of the issuer", "its signature is wrong", "its iss claim"];
+    for (token, cause) in issuer["refused"].as_array().unwrap().iter().zip(causes) {
+        assert_contains(&open(token).receive_close().message, cause);
+    }
 }
 
 /// Serves the keys in `document` as a JWKS, or status 503 while it is `None`.
