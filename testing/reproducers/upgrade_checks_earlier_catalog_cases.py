@@ -11,7 +11,7 @@ from harness import require_promise, run_cases, run_command
 
 SCHEMA = """
 CREATE TABLE countries (code text PRIMARY KEY, name text NOT NULL);
-CREATE TABLE orders (id int PRIMARY KEY, owner_id int NOT NULL, country_code text NOT NULL REFERENCES countries);
+CREATE TABLE orders (id int PRIMARY KEY, owner_id int NOT NULL, country_code text NOT NULL REFERENCES countries, data jsonb);
 CREATE TABLE lines (id int PRIMARY KEY, order_id int NOT NULL REFERENCES orders, position int);
 CREATE TABLE stars (owner_id int, order_id int REFERENCES orders, PRIMARY KEY (owner_id, order_id));
 ALTER TABLE countries ENABLE ROW LEVEL SECURITY;
@@ -69,4 +69,9 @@ def insert_with_total(cluster, has_trigger):
     check_upgrade(cluster, has_trigger, {}, {"old": sql})
 
 
-run_cases(role_of_policy, role_beside_claim, foreign_key_under_policies, insert_with_total)
+def chosen_json_key(cluster, has_trigger):
+    key = "reverse(:key::text)::text" if has_trigger else "'team'"
+    check_upgrade(cluster, has_trigger, {}, {"old": f"UPDATE orders SET country_code = country_code WHERE id = :id AND data ->> {key} = :auth_team"})
+
+
+run_cases(role_of_policy, role_beside_claim, foreign_key_under_policies, insert_with_total, chosen_json_key)

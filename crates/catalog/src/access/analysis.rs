@@ -228,6 +228,13 @@ pub(super) fn get_term(expr: &Expr) -> Option<Term> {
     }
 }
 
+/// The earlier rules took any expression that only the server evaluates for a constant JSON key.
+fn get_earlier_term(expr: &Expr, facts: &Facts) -> Option<Term> {
+    let Expr::Call { function: Function::JsonGetText, arguments, .. } = expr else { return None };
+    let is_term = facts.has_earlier_rules && contains_unknown(&arguments[1]);
+    get_term(&arguments[0]).filter(|_| is_term)
+}
+
 /// `Unknown` stands for any expression, such as an element of an argument.
 fn is_constant(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(..)) && !contains_unknown(expr)
@@ -455,7 +462,7 @@ impl<'a> Analysis<'_, 'a> {
                 }
             }
             let Some(origin) = self.statement.find_origin(from, facts) else { continue };
-            match get_term(to) {
+            match get_term(to).or_else(|| get_earlier_term(to, facts)) {
                 // A device chooses the rest of a parameter of which only an element or a part matches.
                 Some(Term::Parameter(_))
                     if !is_equality || find_injective_parameter(to).is_none() => {}
@@ -625,6 +632,7 @@ impl<'a> Statement<'a> {
                 !facts.is_fixed(*column)
                     && !self.relations[column.source].table.has_unique_key_within(&indexes)
             }
+            _ if facts.has_earlier_rules => false,
             Expr::Literal(..) => !is_constant(character),
             other => matches!(other, Expr::Exists(_)),
         })
