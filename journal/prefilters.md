@@ -18,7 +18,7 @@ Two proofs were wrong as well. A claim on the table itself does not come first: 
 | Compile the role's policies into the second statement, and run it as the nodes' role | Not built. A function in it would read without policies. |
 | Prefilter every table after any error, and refuse a known position whose table has no prefilter | Chosen |
 
-The second statement does not depend on the list of positions, so an unknown one is covered if its table has a prefilter. The list only decides refusals. PostgreSQL prepares
+The second statement does not depend on the list of positions, so an unknown one is covered if its table has a prefilter. The positions only decide refusals, and for a subquery's column the check lists the safe ones. PostgreSQL prepares
 the statement during the check, which finds a need of a key or a row type. The check then tries it with fewer tables.
 
 Under a role, the statement runs as that role if this reads the views' tables as their owner does, and as the nodes' role if no table has policies.
@@ -30,5 +30,6 @@ One more prepared statement per re-executed query in the check. A query that fai
 ## What remains
 
 A prefilter has every chain of equalities whose SQL is known. If the chain that restricts a table passes through a recursive query, and an unrelated one reaches a claim too, it can admit another tenant's row.
+Two runs take longer than one, so a device that measures them could learn that some row has failed the first.
 
 Tests: `early_evaluation_cases.py` has 67 accepted forms and 5 refused ones.

@@ -5,7 +5,7 @@ The authors of the fixes found these by reading, or left them from earlier lists
 | Area | Gap |
 |---|---|
 | Dependent writes | While a write from before a device's restart is pending, a reported rejection counts if it is newer than [that write's basis](last-received-change-counted-as-unseen.md). A `DO NOTHING` that finds its row can reject contested edits of other rows. |
-| Access | A definition that only a catalog of 0.3.0 has is not checked for a JSON key that its device chooses. A token with `alg: Ed25519` is refused. |
+| Access | [A prefilter](../prefilters.md#what-remains) can admit another tenant's row beside a recursive query, and the time of a second run can show that the first has failed. |
 | Re-executed queries | A pending edit is not shown if its key comes through a join or a cast. |
 | Display | A count can differ from its list until the verdict. A restart forgets the bound of a hold, and late targets of over 2 MB. |
 | Shards | Shared tables are compared once. A move does not check a text key that a function computes from a sequence. Two concurrent deployments do not see each other's decisions. A `setval` under a name that is built at run time escapes the migration check. |

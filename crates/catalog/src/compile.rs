@@ -24,7 +24,7 @@ use crate::query::{
     CompiledQuery, apply_policies, compile_query, compose_derived_query,
     remove_undeclared_spare_rows,
 };
-use crate::reexecution::{ExecutableQuery, ReexecutedQuery, compile_reexecuted_query};
+use crate::reexecution::{ExecutableQuery, compile_reexecuted_query};
 use crate::schema::{CLOCK_TABLE, PolicySchema, Schema};
 use crate::source::{DefinitionSource, StatementText, split_file, split_statements};
 
@@ -386,17 +386,14 @@ impl<'a> Compiler<'a> {
             return Err(cause);
         };
         definition.annotations.add_defaults(&self.default_annotations);
-        let ReexecutedQuery { mut plan, executable, statement_parameters } =
-            match compile_reexecuted_query(self.schema, &definition, &mut self.references) {
-                None => return Err(cause),
-                Some(result) => {
-                    result.map_err(|problem| combine_refusals(cause.clone(), problem))?
-                }
-            };
-        plan.id = compute_id(&plan, source.line)?;
-        if let Some(reexecution) = &mut plan.reexecution {
-            reexecution.cause = format!("{} (to change that: {})", cause.message, cause.fix);
-        }
+        let query = match compile_reexecuted_query(self.schema, &definition, &mut self.references) {
+            None => return Err(cause),
+            Some(result) => result.map_err(|problem| combine_refusals(cause.clone(), problem))?,
+        };
+        let statement_parameters = query.statement_parameters.clone();
+        let cause = format!("{} (to change that: {})", cause.message, cause.fix);
+        let (plan, executable) =
+            query.into_deployed(|plan| compute_id(plan, source.line), cause)?;
         // A change of the role's privileges then runs the query again.
         for (role, table) in definition.annotations.role.iter().zip(plan.iter_read_tables()) {
             let compiled = Some(CompiledPolicies {

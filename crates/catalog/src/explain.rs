@@ -7,12 +7,16 @@ use muster_plan::{
     Output, QueryPlan, Reexecution,
 };
 
+use crate::catalog_source::CatalogSource;
 use crate::expr_tree::contains_unknown;
 
 /// One paragraph per definition: its name and class, and then its costs.
 pub fn explain_catalog(catalog: &Catalog) -> String {
-    let queries =
-        catalog.queries.iter().filter(|plan| !plan.is_part()).map(|plan| explain_query(plan));
+    let source =
+        catalog.source.as_deref().and_then(|json| serde_json::from_str::<CatalogSource>(json).ok());
+    let find_renewal = |name: &str| source.as_ref()?.executables.get(name)?.renewal.as_ref();
+    let queries = (catalog.queries.iter().filter(|plan| !plan.is_part()))
+        .map(|plan| explain_query(find_renewal(&plan.name).map_or(plan, |renewal| &renewal.plan)));
     let queries = queries
         .chain(catalog.composed_queries.iter().map(|query| explain_composed_query(catalog, query)));
     queries.chain(catalog.mutations.iter().map(|plan| explain_mutation(plan))).collect()

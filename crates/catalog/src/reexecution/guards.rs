@@ -12,6 +12,7 @@ use muster_plan::{Expr, Name};
 use sqlparser::tokenizer::Token;
 
 use super::calls::BOOLEAN_OID;
+use super::prefilter_conditions::is_restricted_within;
 use super::translation::{Scope, Translator};
 use super::tree::Tree;
 use super::values::{Value, create_unknown_expr};
@@ -31,6 +32,9 @@ const TOTAL_FUNCTIONS: &str = "array_length array_position array_to_string bool 
     to_char to_json to_jsonb to_tsvector ts_rank tsvector_concat unaccent upper varchar word_similarity \
     array_to_json json_build_array jsonb_build_array jsonb_strip_nulls octet_length quote_ident quote_literal quote_nullable \
     reverse row_to_json string_to_array translate";
+/// The aggregates and window functions that have one for any values.
+const TOTAL_AGGREGATES: &str = "bit_and bit_or bit_xor bool_and bool_or count cume_dist dense_rank every first_value json_agg \
+    jsonb_agg lag last_value lead max min mode percent_rank rank row_number string_agg";
 /// Those that have a result for any stored value in their first argument.
 const TEXT_FUNCTIONS: &str =
     "lpad regexp_match regexp_replace regexp_split_to_array rpad split_part substr substring";
@@ -67,13 +71,15 @@ pub(super) struct Guards {
     failures: Vec<Failure>,
     /// The relations that PostgreSQL looks up for one row of an outer query.
     correlated_relations: BTreeSet<usize>,
+    /// The relations of each variable and each parameter of a function so far.
+    pub read_relations: Vec<usize>,
     /// By conjunct of the outermost WHERE.
     pub is_deferred: Vec<bool>,
 }
 
-/// The number of relations and of failures before a subquery or a condition.
+/// The number of relations, of failures and of read relations before a subquery or a condition.
 #[derive(Clone, Copy)]
-pub(super) struct Start(usize, usize);
+pub(super) struct Start(usize, usize, usize);
 
 fn has_name(names: &str, name: &str) -> bool {
     names.split(' ').any(|known| known == name || (known.ends_with('_') && name.starts_with(known)))
@@ -81,6 +87,15 @@ fn has_name(names: &str, name: &str) -> bool {
 
 pub(super) fn is_conjunction(node: &Tree) -> bool {
     node.get_kind() == "BOOLEXPR" && node.get_text("boolop") == "and"
+}
+
+/// Whether `node` has an aggregate or a window function outside its subqueries.
+pub(super) fn has_aggregate(node: &Tree) -> bool {
+    match node.get_kind() {
+        "AGGREF" | "WINDOWFUNC" => true,
+        "QUERY" => false,
+        _ => node.iter_fields().map(|field| &field.1).chain(node.get_items()).any(has_aggregate),
+    }
 }
 
 /// Whether `node` is a test of a subquery or its negation, which PostgreSQL can run as a join.
@@ -128,7 +143,13 @@ impl<'t> Translator<'_, 't> {
         let (name, is_overflow) = match (node.get_kind(), function) {
             ("COERCEVIAIO", _) if TEXT_OIDS.contains(&node.get_text("resulttype")) => return,
             ("COERCEVIAIO" | "COERCETODOMAIN" | "JSONEXPR" | "XMLEXPR", _) => ("a cast", false),
-            ("AGGREF" | "WINDOWFUNC", Some((_, true))) | (_, None) => return,
+            (_, None) => return,
+            ("AGGREF" | "WINDOWFUNC", Some((name, true))) => {
+                if is_total_aggregate(name, node, &self.statement.operators) {
+                    return;
+                }
+                (name, true)
+            }
             (_, Some((name, false))) => (name, false),
             // A stored pattern can be malformed.
             (_, Some(_)) if is_predicate && operator.contains('~') && reads_second => {
@@ -184,7 +205,7 @@ impl<'t> Translator<'_, 't> {
     }
 
     pub fn get_start(&self) -> Start {
-        Start(self.relations.len(), self.guards.failures.len())
+        Start(self.relations.len(), self.guards.failures.len(), self.guards.read_relations.len())
     }
 
     /// Records that PostgreSQL can compute `value` before it has restricted its rows.
@@ -193,6 +214,7 @@ impl<'t> Translator<'_, 't> {
         let has_argument = value.fallible_function.is_some();
         self.expose_failures(value, scope, |failure| Failure {
             allows_prefilter: failure.allows_prefilter && !has_argument,
+            is_early: false,
             ..failure
         });
     }
@@ -218,6 +240,56 @@ impl<'t> Translator<'_, 't> {
             !scope.context.is_in_policy && !self.exempt_relations.contains(&failure.relation)
         };
         self.guards.failures.extend(value.failures.iter().filter(is_exposed).cloned().map(convert));
+    }
+
+    /// Likewise for the part of `value` that [`Self::mark_early_columns`] has marked.
+    pub fn expose_marked_failures(&mut self, value: &Value, scope: &Scope) {
+        let mut marked = Value::create_unknown();
+        marked.failures.extend(value.failures.iter().filter(|failure| failure.is_early).cloned());
+        self.expose_early_column(&marked, scope);
+    }
+
+    /// Marks each failure of `columns` whose relation the `conjuncts` of their subquery do not restrict. PostgreSQL
+    /// computes such a column on all rows unless it merges the subquery into its parent, which is not known.
+    pub fn mark_early_columns(&self, start: Start, conjuncts: &[Expr], columns: &mut [Value]) {
+        let mut verdicts = BTreeMap::new();
+        for column in columns {
+            let mark = |failure: Failure| {
+                let is_restricted = *verdicts.entry(failure.relation).or_insert_with(|| {
+                    is_restricted_within(self, (start.0, conjuncts), failure.relation)
+                });
+                Failure { is_early: failure.is_early || !is_restricted, ..failure }
+            };
+            column.failures = std::mem::take(&mut column.failures).into_iter().map(mark).collect();
+        }
+    }
+
+    /// For a lateral item, which runs for the rows of the items that it names before those are joined with the others.
+    pub fn expose_lateral_item(&mut self, start: Start, columns: &[Value], scope: &Scope) {
+        let mut value = Value::combine(columns);
+        self.expose_marked_failures(&value, scope);
+        self.move_failures_outward(start, &mut value, &[]);
+        self.expose_early_column(&value, scope);
+    }
+
+    /// Replaces the relations of `value` that follow `start` by the outer ones that their subquery reads. It gets the `further` failures too.
+    fn move_failures_outward(&self, start: Start, value: &mut Value, further: &[Failure]) {
+        let is_outer = |relation: &usize| *relation < start.0;
+        let outer_relations = BTreeSet::from_iter(
+            self.guards.read_relations[start.2..].iter().copied().filter(is_outer),
+        );
+        value.sources.retain(is_outer);
+        value.sources.extend(&outer_relations);
+        for failure in std::mem::take(&mut value.failures).iter().chain(further) {
+            let own = Some(&failure.relation).filter(|relation| is_outer(relation));
+            let relations = own.map_or_else(|| outer_relations.clone(), |&own| [own].into());
+            value.failures.extend(relations.into_iter().map(|relation| Failure {
+                relation,
+                is_early: false,
+                precedes_claim: false,
+                ..failure.clone()
+            }));
+        }
     }
 
     /// Records that no condition outside the subquery that begins at `start` reaches its scans.
@@ -278,30 +350,33 @@ impl<'t> Translator<'_, 't> {
     /// For a subquery with `conjuncts` that PostgreSQL runs by itself, and that no outer condition restricts. Its
     /// `columns` then fail only on the outer rows for which it runs.
     pub fn isolate_subquery(&mut self, start: Start, conjuncts: &[Expr], columns: &mut [Value]) {
-        let mut outer_relations = BTreeSet::new();
         for sides in conjuncts.iter().flat_map(Expr::iter_equal_sides) {
             if let (Expr::Column(inner), Expr::Column(outer)) = sides
                 && outer.source < start.0
                 && inner.source >= start.0
             {
                 self.guards.correlated_relations.insert(inner.source);
-                outer_relations.insert(outer.source);
             }
         }
-        let is_outer = |relation: &usize| *relation < start.0;
         for column in columns {
-            column.sources.retain(is_outer);
-            column.sources.extend(&outer_relations);
-            let failures = std::mem::take(&mut column.failures);
-            for failure in failures.iter().chain(&self.guards.failures[start.1..]) {
-                let relations = Some(&failure.relation).filter(|relation| is_outer(relation));
-                let relations = relations.into_iter().chain(&outer_relations);
-                column.failures.extend(relations.map(|&relation| Failure {
-                    relation,
-                    is_early: false,
-                    precedes_claim: false,
-                    ..failure.clone()
-                }));
+            self.move_failures_outward(start, column, &self.guards.failures[start.1..]);
+        }
+    }
+
+    /// For a `query` that has a claim, and groups or has a window. PostgreSQL moves a condition on one of its other `columns` into it.
+    pub fn isolate_aggregates(
+        &mut self,
+        start: Start,
+        query: &Tree,
+        conjuncts: &[Expr],
+        columns: &mut [Value],
+    ) {
+        for (column, target) in columns.iter_mut().zip(query.get_list("targetList")) {
+            let (sources, failures) = (column.sources.clone(), column.failures.clone());
+            self.isolate_subquery(start, conjuncts, std::slice::from_mut(column));
+            if !has_aggregate(target) {
+                column.sources.extend(sources);
+                column.failures.extend(failures);
             }
         }
     }
@@ -415,7 +490,7 @@ impl<'t> Translator<'_, 't> {
 }
 
 impl Value {
-    fn add_failures(&mut self, operation: &str, allows_prefilter: bool, precedes_claim: bool) {
+    pub fn add_failures(&mut self, operation: &str, allows_prefilter: bool, precedes_claim: bool) {
         self.failures.extend(self.sources.iter().map(|&relation| Failure {
             relation,
             operation: operation.into(),
@@ -474,6 +549,20 @@ fn measure_bits(node: &Tree, operators: &BTreeMap<u32, String>) -> Option<u32> {
         ("VAR", ..) if node.get_text("vartypmod") != "-1" => Some(DECLARED_NUMERIC_BITS),
         ("CONST", ..) => Some(type_bits.min(DECLARED_NUMERIC_BITS)),
         _ => Some(type_bits),
+    }
+}
+
+/// Whether the call `node` of the built-in aggregate or window function `name` has a result for any rows.
+fn is_total_aggregate(name: &str, node: &Tree, operators: &BTreeMap<u32, String>) -> bool {
+    let [argument] = node.get_list("args") else { return has_name(TOTAL_AGGREGATES, name) };
+    let argument = if argument.has_field("expr") { argument.get_field("expr") } else { argument };
+    match name {
+        "sum" | "avg" => {
+            measure_bits(argument, operators).is_some_and(|bits| bits < NUMERIC_BITS / 2)
+        }
+        // Arrays can have different dimensions.
+        "array_agg" => get_type(argument) != get_type(node),
+        _ => has_name(TOTAL_AGGREGATES, name),
     }
 }
 

@@ -18,8 +18,8 @@ mod values;
 use std::collections::{BTreeMap, BTreeSet};
 
 use muster_plan::{
-    Column, Expr, Parameter, QualifiedName, QueryPlan, Reexecution, RowOrigin, Table, TableRead,
-    Type,
+    Column, DefinitionId, Expr, Parameter, QualifiedName, QueryPlan, Reexecution, RowOrigin, Table,
+    TableRead, Type,
 };
 use serde::{Deserialize, Serialize};
 use sqlparser::tokenizer::Token;
@@ -74,9 +74,32 @@ pub struct ExecutableQuery {
 pub(crate) struct ReexecutedQuery {
     /// It has no id and no cause yet.
     pub plan: QueryPlan,
+    /// The plan that release 0.4.0 gives the same SQL, which can lack reads and have wrong origins.
+    released_plan: QueryPlan,
     pub executable: ExecutableQuery,
     /// With the types that PostgreSQL has inferred.
     pub statement_parameters: Vec<Parameter>,
+}
+
+impl ReexecutedQuery {
+    /// Returns the plan for a catalog, and its statement. An id depends only on the SQL and the schema, so that a restored database or a
+    /// new shard serves the installed applications. Nodes serve the exact plan as a renewal if it differs.
+    pub fn into_deployed(
+        self,
+        compute_id: impl FnOnce(&QueryPlan) -> Result<DefinitionId>,
+        cause: String,
+    ) -> Result<(QueryPlan, ExecutableQuery)> {
+        let Self { mut plan, mut released_plan, mut executable, .. } = self;
+        let id = compute_id(&released_plan)?;
+        for plan in [&mut plan, &mut released_plan] {
+            plan.id = id;
+            plan.reexecution.iter_mut().for_each(|item| item.cause.clone_from(&cause));
+        }
+        if plan != released_plan {
+            executable.renewal = Some(Renewal { plan, executable: executable.clone() }.into());
+        }
+        Ok((released_plan, executable))
+    }
 }
 
 /// Returns `None` until PostgreSQL has resolved the statement of `definition`.
@@ -134,7 +157,8 @@ fn compile_statement<'a>(
     let values = translator.add_query(query, None, &context, &mut root)?;
     translator.push_conditions_into_branches(&root);
     check_definition(definition, &translator)?;
-    let reads = list_reads(&translator, &root);
+    let [reads, released_reads] =
+        [true, false].map(|is_exact| list_reads(&translator, &root, is_exact));
     if reads.is_empty() {
         return Err(Problem::new(line, "the query reads no table", "select columns from a table"));
     }
@@ -161,7 +185,8 @@ fn compile_statement<'a>(
             is_nullable: value.is_nullable,
         });
     }
-    let mut origins = list_origins(&translator, &values, &result_columns);
+    let [mut origins, released_origins] =
+        [true, false].map(|is_exact| list_origins(&translator, &values, &result_columns, is_exact));
     origins.retain(|_| !translator.effects.has_grouping_sets);
     let failures = translator.list_exposed_failures(annotations);
     let sql = guards::defer_conditions(&resolved.sql, query, &translator.guards.is_deferred)
@@ -234,9 +259,17 @@ fn compile_statement<'a>(
         renewal: None,
         refusal: None,
     };
-    let plan =
-        QueryPlan::create_reexecuted(&definition.source.name, parameters, columns, reexecution);
-    Ok(ReexecutedQuery { plan, executable, statement_parameters })
+    let released =
+        Reexecution { reads: released_reads, origins: released_origins, ..reexecution.clone() };
+    let [plan, released_plan] = [reexecution, released].map(|item| {
+        QueryPlan::create_reexecuted(
+            &definition.source.name,
+            parameters.clone(),
+            columns.clone(),
+            item,
+        )
+    });
+    Ok(ReexecutedQuery { plan, released_plan, executable, statement_parameters })
 }
 
 /// Checks what does not depend on the statement's conditions.
@@ -342,7 +375,8 @@ fn find_limit(sql: &str) -> Option<usize> {
     start
 }
 
-fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
+/// Without `is_exact`, those of [`ReexecutedQuery::released_plan`].
+fn list_reads(translator: &Translator, root: &Block, is_exact: bool) -> Vec<TableRead> {
     let create_whole_read = |table: &QualifiedName| TableRead {
         table: table.clone(),
         columns: None,
@@ -356,7 +390,7 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
         for &index in &block.relations {
             let relation = &translator.relations[index];
             // Neither locks nor counters show whether a function has read a table that the statement reads too.
-            if translator.effects.has_declared_call {
+            if is_exact && translator.effects.has_declared_call {
                 reads.insert(create_whole_read(&relation.table.name));
                 continue;
             }
@@ -367,10 +401,12 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
             let is_streamed =
                 columns.iter().all(|column| column.default != ColumnDefault::Generated);
             // A whole row, and `*` in a text body, also have the columns that a migration adds.
-            let is_whole = columns.len() == relation.table.columns.len();
+            let is_whole = is_exact
+                && (translator.effects.has_whole_row || translator.effects.has_hidden_reads)
+                && columns.len() == relation.table.columns.len();
             let conjuncts = block.conjuncts.iter().chain(relation.left_join.iter().flatten());
             let conjuncts = conjuncts.filter(|conjunct| {
-                !matches!(conjunct, Expr::Compare { comparison, .. } if comparison.operand_type == PADDED_TYPE)
+                !matches!(conjunct, Expr::Compare { comparison, .. } if is_exact && comparison.operand_type == PADDED_TYPE)
             });
             let equalities = conjuncts.flat_map(Expr::iter_equal_sides).filter_map(|sides| {
                 let (Expr::Column(column), &Expr::Parameter(parameter)) = sides else {
@@ -408,11 +444,12 @@ fn list_reads(translator: &Translator, root: &Block) -> Vec<TableRead> {
     reads.into_iter().collect()
 }
 
-/// `values` and `columns` are the result's.
+/// `values` and `columns` are the result's. See [`list_reads`] for `is_exact`.
 fn list_origins(
     translator: &Translator,
     values: &[Value],
     columns: &[(String, Type)],
+    is_exact: bool,
 ) -> Vec<RowOrigin> {
     // The rows of a derived relation with one source are that source's.
     let find_row_source = |mut relation: usize| {
@@ -438,7 +475,9 @@ fn list_origins(
         let table = translator.relations[source].table;
         let schema = &table.columns[column.column];
         // A write changes it without assigning it.
-        if schema.default == ColumnDefault::Generated && !table.primary_key.contains(&column.column)
+        if is_exact
+            && schema.default == ColumnDefault::Generated
+            && !table.primary_key.contains(&column.column)
         {
             continue;
         }

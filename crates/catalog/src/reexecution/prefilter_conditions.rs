@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use muster_plan::{Expr, Function, Type, Value, quote_identifier, quote_literal};
 
-use super::translation::Translator;
+use super::translation::{Translator, create_block};
 use super::values::PADDED_TYPE;
 use crate::binder::Block;
 use crate::expr_tree::{collect_columns, reads_rows};
@@ -19,10 +19,30 @@ pub(super) fn format_prefilter(
     root: &Block,
     relation: usize,
 ) -> Option<String> {
-    let mut search = Search { translator, root, path: Vec::new(), step_count: 0 };
+    let mut search =
+        Search { translator, root, path: Vec::new(), step_count: 0, outer_count: None };
     let condition =
         search.format_restriction(relation, &translator.list_assumed_conjuncts(relation, root));
     condition.filter(|_| search.step_count <= STEP_COUNT_MAX)
+}
+
+/// Whether the `conjuncts` of a subquery connect `relation` with a claim, or with one of the `outer_count` relations before that subquery.
+pub(super) fn is_restricted_within(
+    translator: &Translator,
+    (outer_count, conjuncts): (usize, &[Expr]),
+    relation: usize,
+) -> bool {
+    let (root, mut required) = (&create_block(), Vec::new());
+    conjuncts.iter().for_each(|conjunct| translator.add_required(conjunct, &mut required));
+    required.extend(translator.list_assumed_conjuncts(relation, root));
+    let mut search = Search {
+        translator,
+        root,
+        path: Vec::new(),
+        step_count: 0,
+        outer_count: Some(outer_count),
+    };
+    relation < outer_count || search.format_restriction(relation, &required).is_some()
 }
 
 impl Translator<'_, '_> {
@@ -59,6 +79,8 @@ struct Search<'s, 'a, 't> {
     /// The relations from the prefilter's own to the current one.
     path: Vec<usize>,
     step_count: usize,
+    /// Present if only the existence of a condition matters. The relations before it, and the rows of a recursive query, then count as restricted.
+    outer_count: Option<usize>,
 }
 
 impl<'s> Search<'s, '_, '_> {
@@ -139,11 +161,12 @@ impl<'s> Search<'s, '_, '_> {
         conjuncts: &[&'s Expr],
     ) -> Option<String> {
         let translator = self.translator;
-        if let Some(derived) =
-            translator.derived_relations.iter().find(|item| item.relation == source)
-        {
-            let sources =
-                derived.sources.as_ref().filter(|_| derived.recursive_sources.is_empty())?;
+        let derived = translator.derived_relations.iter().find(|item| item.relation == source);
+        let is_recursive = derived.is_some_and(|item| !item.recursive_sources.is_empty());
+        if self.outer_count.is_some_and(|count| source < count || is_recursive) {
+            return Some("true".into());
+        } else if let Some(derived) = derived {
+            let sources = derived.sources.as_ref().filter(|_| !is_recursive)?;
             let format_source = |&source: &usize| {
                 let conjuncts = translator.list_assumed_conjuncts(source, self.root);
                 self.format_join((other, source), equalities, &conjuncts)
@@ -153,6 +176,7 @@ impl<'s> Search<'s, '_, '_> {
         }
         // The query's role may get other rows of a table than a function's owner.
         let is_of_owner = translator.has_role
+            && self.outer_count.is_none()
             && translator.effects.owner_relations.contains(&source)
             && !translator.text_facts.tables.contains_key(&source);
         if is_of_owner || self.path.contains(&source) {

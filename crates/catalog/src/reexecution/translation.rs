@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use muster_plan::{ColumnRef, Expr, Type};
 
-use super::guards::{Guards, is_conjunction};
+use super::guards::{Guards, has_aggregate, is_conjunction};
 use super::prefilters::TextFacts;
 use super::resolution::{ResolvedRelation, ResolvedStatement};
 use super::tree::Tree;
@@ -74,6 +74,8 @@ pub(super) struct Effects<'a> {
     pub reads_clock: bool,
     /// A row of a grouping set has NULLs in place of some columns of its table's row.
     pub has_grouping_sets: bool,
+    /// A variable is a whole row.
+    pub has_whole_row: bool,
     /// The tables that `access.conf` declares for its functions.
     pub declared_tables: Vec<&'a TableSchema>,
     /// It calls a function whose tables PostgreSQL only reports after the call.
@@ -140,9 +142,7 @@ fn has_row_condition(node: &Tree) -> bool {
     if is_conjunction(node) {
         return node.get_list("args").iter().any(has_row_condition);
     }
-    let mut has_aggregate = false;
-    node.visit(&mut |inner| has_aggregate |= inner.get_kind() == "AGGREF");
-    !has_aggregate
+    !has_aggregate(node)
 }
 
 pub(super) fn create_block() -> Block {
@@ -271,8 +271,10 @@ impl<'a, 't> Translator<'a, 't> {
         for (name, clause) in
             query.iter_fields().filter(|field| !known_fields.contains(&field.0.as_str()))
         {
-            let value = self.translate_value(clause, scope, block)?;
-            if name == "havingQual" && has_row_condition(clause) {
+            let mut value = self.translate_value(clause, scope, block)?;
+            if name == "limitCount" || name == "limitOffset" {
+                value.add_failures("a negative LIMIT or OFFSET", true, false);
+            } else if name == "havingQual" && has_row_condition(clause) {
                 self.expose_early_column(&value, scope);
             }
             unselected_values.push(value);
@@ -307,10 +309,27 @@ impl<'a, 't> Translator<'a, 't> {
         let mixes_rows = ["groupClause", "distinctClause", "windowClause"]
             .iter()
             .any(|field| query.has_field(field));
-        if has_total || has_limit || (mixes_rows && self.has_claim_on_rows(&own_conjuncts)) {
+        let is_separate =
+            mixes_rows || query.has_field("sortClause") || query.is_true("hasTargetSRFs");
+        if has_total || has_limit {
+            let unselected = Value::combine(&unselected_values).failures;
+            columns.iter_mut().for_each(|column| column.failures.extend(unselected.clone()));
             self.isolate_subquery(start, &own_conjuncts, &mut columns);
-        } else if mixes_rows || query.has_field("sortClause") || query.is_true("hasTargetSRFs") {
-            self.expose_subquery(columns.iter().chain(&unselected_values), &own_conjuncts, scope);
+        } else if !self.is_outermost(scope) {
+            self.mark_early_columns(start, &own_conjuncts, &mut columns);
+            self.mark_early_columns(start, &own_conjuncts, &mut unselected_values);
+            if is_separate {
+                let values = Value::combine(&[columns.as_slice(), &unselected_values].concat());
+                self.expose_marked_failures(&values, scope);
+                self.expose_subquery(
+                    columns.iter().chain(&unselected_values),
+                    &own_conjuncts,
+                    scope,
+                );
+            }
+            if mixes_rows && self.has_claim_on_rows(&own_conjuncts) {
+                self.isolate_aggregates(start, query, &own_conjuncts, &mut columns);
+            }
         }
         Ok(columns)
     }
@@ -421,6 +440,7 @@ impl<'a, 't> Translator<'a, 't> {
         block: &mut Block,
     ) -> Result<Entry> {
         let entry = scope.find_range_entry(index).ok_or_else(|| self.refuse_form())?;
+        let start = self.get_start();
         let column_count = entry.get_field("eref").get_list("colnames").len();
         let columns = match entry.get_text("rtekind") {
             RELATION_ENTRY => return self.add_relation(entry, scope, block),
@@ -443,9 +463,8 @@ impl<'a, 't> Translator<'a, 't> {
             }
             _ => return Err(self.refuse_form()),
         };
-        // It runs for the rows of the items that it names, which need not be joined with the others yet.
         if entry.is_true("lateral") {
-            self.expose_early_column(&Value::combine(&columns), scope);
+            self.expose_lateral_item(start, &columns, scope);
         }
         Ok(Entry { columns, relation: None, is_early: false })
     }
@@ -663,6 +682,7 @@ impl<'a, 't> Translator<'a, 't> {
             );
         }
         let column_index = (number as usize).checked_sub(1);
+        self.effects.has_whole_row |= column_index.is_none();
         let entry = owner.find_range_entry(index).unwrap_or(&Tree::Null);
         let definitions = match entry.get_text("rtekind") {
             JOIN_ENTRY => Some(entry.get_field("joinaliasvars")),
@@ -686,8 +706,12 @@ impl<'a, 't> Translator<'a, 't> {
             Some(index) => columns.get(index).cloned().unwrap_or_else(|| Value::combine(columns)),
             None => Value { fields: columns.clone(), ..Value::combine(columns) },
         };
-        if *is_early {
+        self.guards.read_relations.extend(&value.sources);
+        // With grouping sets, PostgreSQL computes each column of a subquery in its scan.
+        if *is_early || owner.query.has_field("groupingSets") {
             self.expose_early_column(&value, scope);
+        } else {
+            self.expose_marked_failures(&value, scope);
         }
         if let Some(used) = relation.and_then(|relation| self.used_columns.get_mut(&relation)) {
             let columns = value.fields.iter().chain([&value]).filter_map(Value::find_column);

@@ -210,6 +210,7 @@ impl<'t> Translator<'_, 't> {
                 let value = node
                     .get_number::<usize>("paramid")
                     .and_then(|number| values.get(number.checked_sub(1)?));
+                self.guards.read_relations.extend(value.iter().flat_map(|value| &value.sources));
                 return value.cloned().ok_or_else(|| self.refuse_form());
             }
             "COLLATEEXPR" => self.text_facts.has_collate_clause = true,
