@@ -69,6 +69,8 @@ pub struct Options {
 pub struct Faults {
     /// Runs a pushed mutation again although its sequence was already decided.
     pub skip_deduplication: bool,
+    /// The queue of pushes panics after a transaction of a push that begins with this sequence.
+    pub panicking_sequence: Option<u64>,
 }
 
 impl Options {

@@ -13,7 +13,7 @@ use muster_protocol::{DeviceId, StreamCursor, StreamId, Wait};
 
 use crate::locks::{LockKey, LockSet};
 use crate::outcome::{Failure, Progress, PushOutcome, StopReason, TransactionResult};
-use crate::queue::{Class, Limits};
+use crate::queue::{Class, Limits, SHORT_BACKLOG_COUNT_MAX};
 
 /// After a failure, each transaction may be this many times longer than the last.
 const LENGTH_FACTOR: usize = 8;
@@ -72,6 +72,18 @@ impl<T> Backlog<T> {
     /// An empty push counts as one write, so that the bounds also hold for those.
     pub fn get_size(&self) -> usize {
         self.push.mutation_ids.len().max(1)
+    }
+
+    /// Whether `next` continues this push, and both are long, have not begun and fit into one transaction.
+    pub fn can_append(&self, next: &Push<T>, limits: Limits) -> bool {
+        let (own_count, next_count) = (self.push.mutation_ids.len(), next.mutation_ids.len());
+        own_count.min(next_count) > SHORT_BACKLOG_COUNT_MAX
+            && own_count + next_count <= limits.write_count_max
+            && (self.range.start, self.retry_class) == (0, None)
+            && !next.is_isolated
+            && next.stream_id == self.push.stream_id
+            && next.first_sequence == self.push.first_sequence + own_count as u64
+            && next.locks.get_contention_key() == self.push.locks.get_contention_key()
     }
 
     pub fn is_serializable(&self) -> bool {

@@ -31,6 +31,15 @@ impl LockSet {
         Self { contention_key: contention_key.cast_signed(), rows }
     }
 
+    /// Adds the rows of `other`, whose writes follow the `write_count` of this set.
+    pub(crate) fn append(&mut self, other: Self, write_count: usize) {
+        self.rows.extend(other.rows.into_iter().map(|(index, key)| (write_count + index, key)));
+    }
+
+    pub(crate) fn get_contention_key(&self) -> LockKey {
+        self.contention_key
+    }
+
     /// The longest start of `range` that has at most `key_count_max` keys, or else its first write,
     /// and the keys in ascending order.
     pub(crate) fn select_keys(

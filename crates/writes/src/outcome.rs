@@ -1,5 +1,6 @@
 //! How a transaction and a push end.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use muster_plan::DefinitionId;
@@ -18,6 +19,22 @@ pub enum PushOutcome {
     Retry(String),
     /// The database is in this epoch and not in the request's.
     OtherEpoch(u64),
+}
+
+impl PushOutcome {
+    /// The outcome of the part with `sequences` of a [merged](crate::Queue::merge_push) push.
+    pub fn restrict_to(&self, sequences: Range<u64>) -> Self {
+        match self {
+            Self::Waiting { wait, .. } if !sequences.contains(&wait.cursor.sequence) => {
+                let cursor = StreamCursor { sequence: wait.cursor.sequence - 1, ..wait.cursor };
+                match wait.cursor.sequence < sequences.start {
+                    true => Self::Behind(cursor),
+                    false => Self::Committed(cursor),
+                }
+            }
+            outcome => outcome.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -142,6 +142,8 @@ pub struct Queue<T> {
     throttled_transaction_count: u64,
     arrival_count: u64,
     write_count: usize,
+    /// The part of `write_count` in the pushes of running transactions.
+    running_write_count: usize,
 }
 
 impl<T> Queue<T> {
@@ -159,6 +161,7 @@ impl<T> Queue<T> {
             throttled_transaction_count: 0,
             arrival_count: 0,
             write_count: 0,
+            running_write_count: 0,
         }
     }
 
@@ -181,6 +184,34 @@ impl<T> Queue<T> {
         self.throttled_transaction_count
     }
 
+    /// Appends `push` to its device's last one if that still waits, so that a divided backlog costs a busy
+    /// database no further transactions. `merge_payloads` returns its second argument if it refuses.
+    ///
+    /// Returns `push` if it needs [`Self::add_push`].
+    pub fn merge_push(
+        &mut self,
+        mut push: Push<T>,
+        merge_payloads: impl FnOnce(&mut T, T) -> Option<T>,
+    ) -> Option<Push<T>> {
+        let last = self.devices.get_mut(&push.device).and_then(|queue| queue.backlogs.back_mut());
+        let Some(last) = last.filter(|last| last.can_append(&push, self.limits)) else {
+            return Some(push);
+        };
+        if let Some(payload) = merge_payloads(&mut last.push.payload, push.payload) {
+            push.payload = payload;
+            return Some(push);
+        }
+        self.write_count += push.mutation_ids.len();
+        last.push.locks.append(push.locks, last.push.mutation_ids.len());
+        last.push.mutation_ids.extend(push.mutation_ids);
+        // The next transaction selects its writes again. Only a reservation has fixed its keys.
+        if self.reservation.as_ref().is_none_or(|reservation| reservation.device != push.device) {
+            last.lock_keys.clear();
+        }
+        self.check_invariants();
+        None
+    }
+
     /// The pushes of one device run in the order of these calls.
     pub fn add_push(&mut self, push: Push<T>) {
         let (device, backlog) = (push.device.clone(), Backlog::new(push));
@@ -196,22 +227,38 @@ impl<T> Queue<T> {
         self.check_invariants();
     }
 
+    /// The devices that have no running transaction.
+    fn iter_waiting_devices(&self) -> impl Iterator<Item = &DeviceKey> {
+        let reserved = self.reservation.iter().flat_map(|reservation| {
+            std::iter::once(&reservation.device).chain(&reservation.waiters)
+        });
+        let ready = self.ready_devices.iter().flatten().map(|(_, device)| device);
+        ready.chain(self.waiters_by_key.values().flatten()).chain(reserved)
+    }
+
     /// Only a debug build checks them.
     fn check_invariants(&self) {
         debug_assert_eq!(
-            self.ready_devices.iter().map(BTreeSet::len).sum::<usize>()
-                + self.waiters_by_key.values().map(Vec::len).sum::<usize>()
-                + self.reservation.as_ref().map_or(0, |reservation| 1 + reservation.waiters.len())
-                + self.running_counts.iter().sum::<usize>(),
+            self.iter_waiting_devices().count() + self.running_counts.iter().sum::<usize>(),
             self.devices.len(),
             "the ready, waiting, reserved and running devices differ from `devices`"
         );
-        debug_assert!(
-            self.write_count >= self.devices.len()
-                && self.devices.is_empty() == (self.write_count == 0),
-            "write_count is {} for {} devices",
+        debug_assert_eq!(
+            (self.devices.values().flat_map(|queue| &queue.backlogs).map(Backlog::get_size))
+                .sum::<usize>()
+                + self.running_write_count,
             self.write_count,
-            self.devices.len()
+            "the queued and the running pushes differ from write_count"
+        );
+        debug_assert!(
+            {
+                let mut devices = HashSet::default();
+                self.iter_waiting_devices().all(|device| {
+                    devices.insert(device)
+                        && self.devices.get(device).is_some_and(|queue| !queue.backlogs.is_empty())
+                })
+            },
+            "a device waits twice, or without a push"
         );
         debug_assert!(
             self.running_counts.iter().any(|&count| count > 0)
@@ -276,6 +323,7 @@ impl<T> Queue<T> {
             debug_assert!(waiters.is_none(), "two running transactions have the lock key {key}");
         }
         self.running_counts[class as usize] += 1;
+        self.running_write_count += transaction.backlog.get_size();
         self.long_write_count += transaction.count_long_writes();
         self.throttled_transaction_count += u64::from(class == Class::Long && is_throttled);
         self.check_invariants();
@@ -329,6 +377,7 @@ impl<T> Queue<T> {
         result: TransactionResult,
     ) -> Option<(T, PushOutcome)> {
         self.running_counts[transaction.class as usize] -= 1;
+        self.running_write_count -= transaction.backlog.get_size();
         self.long_write_count -= transaction.count_long_writes();
         for key in transaction.get_lock_keys() {
             for waiter in self.waiters_by_key.remove(key).unwrap_or_default() {

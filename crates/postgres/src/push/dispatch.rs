@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use muster_writes::{Admission, Execution, Limits, PushOutcome, TransactionResult};
 use tokio::task::JoinSet;
 
-use super::{Job, Shared, State, Transaction, run_transaction};
+use super::{Shared, State, Transaction, run_transaction};
 
 /// The stream's lag, a failover and the concurrency limit's timeouts send no signal.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -112,6 +112,12 @@ fn finish_transaction(
         shared.stream.request_flush();
     }
     let mut state = lock_valid_state(shared);
+    #[cfg(feature = "test-faults")]
+    assert_ne!(
+        Some(transaction.get_payload().request.first_sequence),
+        shared.options.faults.panicking_sequence,
+        "faults.panicking_sequence requests a panic"
+    );
     if let Some(admission) = admission {
         let execution = get_execution(&transaction, &result);
         state.concurrency_limit.remove_transaction(admission, execution, get_unix_time());
@@ -122,10 +128,10 @@ fn finish_transaction(
     if admission.is_some() && required_count > 0 {
         shared.scheduler.request_write_connections(required_count);
     }
-    if let Some((Job { request, reply }, outcome)) = answer {
+    if let Some((job, outcome)) = answer {
         if let PushOutcome::Retry(error) = &outcome {
-            tracing::warn!(error, subject = ?request.subject, "a push must be retried");
+            tracing::warn!(error, subject = ?job.request.subject, "a push must be retried");
         }
-        let _ = reply.send(outcome);
+        job.send_outcome(&outcome);
     }
 }

@@ -6,6 +6,7 @@ mod dispatch;
 mod request;
 mod warm_up;
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -41,10 +42,38 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// would take a later wait for a core for normal, and admit ever more new sessions.
 const WARM_WRITE_COUNT: usize = 128;
 
-/// A push with the sender of its outcome.
+/// One push, or several that are merged.
 struct Job {
     request: PushRequest,
-    reply: oneshot::Sender<PushOutcome>,
+    /// The sequences of each push, with the sender of its outcome.
+    replies: Vec<(Range<u64>, oneshot::Sender<PushOutcome>)>,
+}
+
+impl Job {
+    fn new(request: PushRequest, reply: oneshot::Sender<PushOutcome>) -> Self {
+        let end_sequence = request.first_sequence.saturating_add(request.mutations.len() as u64);
+        Self { replies: vec![(request.first_sequence..end_sequence, reply)], request }
+    }
+
+    /// Returns `next` if it needs its own transactions.
+    fn merge(&mut self, Self { request, replies }: Self) -> Option<Self> {
+        if let Some(request) = self.request.append(request) {
+            return Some(Self { request, replies });
+        }
+        self.replies.extend(replies);
+        None
+    }
+
+    fn send_outcome(self, outcome: &PushOutcome) {
+        let is_merged = self.replies.len() > 1;
+        for (sequences, reply) in self.replies {
+            let _ = reply.send(if is_merged {
+                outcome.restrict_to(sequences)
+            } else {
+                outcome.clone()
+            });
+        }
+    }
 }
 
 type Transaction = muster_writes::Transaction<Job>;
@@ -132,7 +161,7 @@ impl Pusher {
 
     pub fn push(&self, request: PushRequest) -> impl Future<Output = PushOutcome> + Send + use<> {
         let (reply, outcome) = oneshot::channel();
-        let push = request.create_push(self.shared.start_time, |request| Job { request, reply });
+        let push = request.create_push(self.shared.start_time, |request| Job::new(request, reply));
         let request = &push.payload.request;
         let queue = &mut self.shared.lock_state().queue;
         let count_max = self.shared.options.queued_mutation_count_max;
@@ -150,7 +179,9 @@ impl Pusher {
                 "the push queue is full: it holds {count_max} mutations or more"
             ))
         } else {
-            queue.add_push(push);
+            if let Some(push) = queue.merge_push(push, Job::merge) {
+                queue.add_push(push);
+            }
             self.shared.work_available.notify_one();
             PushOutcome::Retry("the node has dropped its queue of pushes".to_owned())
         };

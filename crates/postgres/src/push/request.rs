@@ -50,6 +50,45 @@ pub enum Mutation {
 }
 
 impl PushRequest {
+    /// Appends the mutations of `next`, which must continue this push. Returns `next` if they would not run
+    /// as in their own push.
+    pub(super) fn append(&mut self, next: Self) -> Option<Self> {
+        // A basis applies until the next one, so `next` must not inherit the last of this push.
+        let has_own_bases = match self.bases.is_empty() {
+            true => next.bases.is_empty(),
+            false => next.bases.contains_key(&0),
+        };
+        let can_append = has_own_bases
+            && (&next.claims_json, next.epoch, next.lost_after_us)
+                == (&self.claims_json, self.epoch, self.lost_after_us)
+            && next.previous.is_none_or(|previous| self.previous == Some(previous));
+        if !can_append {
+            return Some(next);
+        }
+        // Without `..`, so that a new field needs a rule here.
+        let Self {
+            mutations,
+            conditions,
+            bases,
+            subject: _,
+            claims_json: _,
+            device_id: _,
+            contention_key: _,
+            epoch: _,
+            stream_id: _,
+            previous: _,
+            first_sequence: _,
+            lost_after_us: _,
+            is_isolated: _,
+            pending_since: _,
+        } = next;
+        let offset = self.mutations.len();
+        self.mutations.extend(mutations);
+        self.conditions.extend(conditions.into_iter().map(|(index, item)| (offset + index, item)));
+        self.bases.extend(bases.into_iter().map(|(index, basis)| (offset + index, basis)));
+        None
+    }
+
     /// What the queue needs to know of it. Arrival times count from `start_time`.
     pub(super) fn create_push<T>(
         self,

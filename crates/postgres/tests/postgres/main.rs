@@ -16,6 +16,7 @@ mod push_conditions;
 mod push_declarations;
 mod push_differential;
 mod push_forms;
+mod push_queue;
 mod push_replays;
 mod push_sharing;
 mod push_states;

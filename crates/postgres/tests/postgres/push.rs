@@ -337,7 +337,7 @@ async fn full_queue_refuses_a_push() {
 async fn fault_skips_deduplication() {
     let fixture = Fixture::start().await;
     fixture.run_sql("INSERT INTO items VALUES (1, 1, 10)");
-    let faults = muster_postgres::Faults { skip_deduplication: true };
+    let faults = muster_postgres::Faults { skip_deduplication: true, ..Default::default() };
     let node = Node::start(Options { faults, ..Options::new(&fixture.server.get_url()) }).await;
     for _ in 0..2 {
         expect_committed(&node, create_push(1, 1, vec![fixture.create_take(1, 1)]), 1).await;

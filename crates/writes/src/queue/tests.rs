@@ -217,3 +217,31 @@ fn device_that_needs_a_held_key_waits_and_blocks_no_other() {
     commit_all(&mut queue, first);
     take_expected(&mut queue, 2, 0..50);
 }
+
+#[test]
+fn long_pushes_that_wait_together_share_a_transaction() {
+    let mut queue = create_queue(1);
+    let create_part =
+        |first_sequence, write_count| Push { first_sequence, ..create_push(1, 1, write_count) };
+    queue.add_push(create_part(1, 20));
+    let running = take_expected(&mut queue, 1, 0..20);
+    let part = queue.merge_push(create_part(21, 20), |_, _| None).expect("the first part runs");
+    queue.add_push(part);
+    for (name, push) in [
+        ("short", create_part(41, SHORT_BACKLOG_COUNT_MAX)),
+        ("too long", create_part(41, 31)),
+        ("gap", create_part(42, 20)),
+        ("isolated", Push { is_isolated: true, ..create_part(41, 20) }),
+        ("other stream", Push { stream_id: StreamId([1; 16]), ..create_part(41, 20) }),
+        ("other contention key", Push { locks: LockSet::new(2, []), ..create_part(41, 20) }),
+    ] {
+        assert!(queue.merge_push(push, |_, _| None).is_some(), "{name}");
+    }
+    assert!(queue.merge_push(create_part(41, 30), |_, payload| Some(payload)).is_some());
+    assert!(queue.merge_push(create_part(41, 30), |_, _| None).is_none());
+    assert_eq!(queue.get_write_count(), 70);
+    commit_all(&mut queue, running);
+    let merged = take_expected(&mut queue, 1, 0..50);
+    assert!(commit_through(&mut queue, merged, 70, None).is_some());
+    assert_eq!(queue.get_write_count(), 0);
+}
