@@ -21,7 +21,7 @@ pub(super) struct Evidence {
     /// The members after the effects of the pending writes.
     pub expected: Rows,
     pub written_rows: Arc<WrittenRows>,
-    /// The whole root row of each shown row that a pending write targets, and that is not expected.
+    /// The whole root rows of [`Self::list_image_keys`].
     pub images: Rows,
     /// Those of them in which the arguments of pending writes falsify a conjunct.
     pub removed_keys: HashSet<u64>,
@@ -93,7 +93,7 @@ impl Evidence {
             verdicts,
             variants,
         };
-        if !pending.is_empty() && !view.query.is_count() {
+        if !pending.is_empty() {
             evidence.add_images(oracle, observation).await?;
         }
         Ok(evidence)
@@ -129,9 +129,27 @@ impl Evidence {
             .collect()
     }
 
+    /// The primary keys of the rows that a pending write targets, and that are shown with other values than
+    /// the expected ones. A count does not tell its rows, so for it they are those that are no members.
+    fn list_image_keys(&self, observation: &Observation) -> Vec<Arc<Row>> {
+        let query = &observation.result.view.query;
+        let keys = match query.is_count() {
+            true => {
+                let keys = HashSet::from_iter(self.written_rows.keys().map(|&(_, key)| key));
+                &keys - &collect_keys(&self.confirmed)
+            }
+            false => self.list_differing_rows(observation).iter().map(|row| row.key).collect(),
+        };
+        let rows = keys
+            .into_iter()
+            .filter_map(|key| self.written_rows.get(&(query.get_root_table(), key)));
+        rows.map(|row| row.key.clone()).collect()
+    }
+
     async fn add_images(&mut self, oracle: &mut Oracle, observation: &Observation) -> Result<()> {
-        let view = &observation.result.view;
-        self.images = oracle.select_images(view, &self.list_differing_rows(observation)).await?;
+        let (view, state) = (&observation.result.view, observation.result.state);
+        let (keys, pending) = (self.list_image_keys(observation), observation.get_pending_writes());
+        self.images = oracle.select_images(view, &keys, state, pending).await?;
         let root = view.query.get_root_table();
         for image in self.images.iter() {
             let written_row = &self.written_rows[&(root, image.key)];
@@ -199,10 +217,8 @@ impl Evidence {
         let hashes = HashSet::<u64>::from_iter(self.expected.iter().map(|row| row.hash));
         let rows = after.iter().filter(|row| !hashes.contains(&row.hash));
         let rows = HashMap::from_iter(rows.map(|row| (row.key, row.clone())));
-        let mut images = Rows::default();
-        if !writes.is_empty() && !self.images.is_empty() {
-            images = oracle.select_images(view, &self.list_differing_rows(observation)).await?;
-        }
+        let keys = self.list_image_keys(observation);
+        let images = oracle.select_images(view, &keys, state, &writes).await?;
         let is_shown = |row: &Arc<Row>| rows.contains_key(&row.key);
         let mut written_keys = HashSet::new();
         if !writes.is_empty() && (view.query.is_count() || result.get_rows().iter().any(is_shown)) {

@@ -26,6 +26,8 @@ pub(super) async fn find_ghost(
             view.parent.as_ref().is_some_and(|parent| parent.id == peer.view.id)
                 && peer.get_rows().iter().any(|other| other.key == row.key)
         });
+        let match_state = comparison.find_newest_match(row.key);
+        let peers = peers.filter(|peer| Some(peer.state) >= match_state);
         for peer in peers.filter(|peer| comparison.is_admitted_but_absent(row.key, peer.state)) {
             // Whether the parent may keep a row that fails its own filter is judged for its result.
             if let Some(parent) = parent

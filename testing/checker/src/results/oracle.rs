@@ -118,15 +118,7 @@ impl Oracle {
         if let Some(rows) = confirmed.clone().filter(|_| writes.is_empty()) {
             return Ok(rows);
         }
-        if self.state != Some(state) {
-            self.roll_back().await?;
-            self.state = Some(state);
-        }
-        let statements = writes.iter().flat_map(|write| &write.mutation.statements);
-        let tables = statements.flat_map(|statement| statement.effect_tables.iter().copied());
-        let tables = tables.chain(view.query.sources.iter().map(|source| source.table)).collect();
-        // The open transaction has written only to tables that are already at `state`.
-        self.replay.seek_tables(tables, state).await?;
+        self.seek_state(view, state, writes).await?;
         let shard = self.replay.shard.clone();
         let (connection, changed_keys) = if writes.is_empty() {
             let keys = cached.and_then(|(from, rows)| {
@@ -135,7 +127,6 @@ impl Oracle {
             });
             (&mut self.replay.committed, keys)
         } else {
-            self.apply_writes(writes).await?;
             (&mut self.replay.trial, list_written_root_keys(&self.written_rows, &view.query))
         };
         let table = &shard.history.tables[view.query.get_root_table()];
@@ -159,6 +150,20 @@ impl Oracle {
             self.cache.insert((view.id, selection), (version, rows.clone()));
         }
         Ok(rows)
+    }
+
+    /// Brings the tables of `view` and of `writes` to `state`, and applies `writes` on the trial connection.
+    async fn seek_state(&mut self, view: &View, state: State, writes: &[Arc<Write>]) -> Result<()> {
+        if self.state != Some(state) {
+            self.roll_back().await?;
+            self.state = Some(state);
+        }
+        let statements = writes.iter().flat_map(|write| &write.mutation.statements);
+        let tables = statements.flat_map(|statement| statement.effect_tables.iter().copied());
+        let tables = tables.chain(view.query.sources.iter().map(|source| source.table)).collect();
+        // The open transaction has written only to tables that are already at `state`.
+        self.replay.seek_tables(tables, state).await?;
+        if writes.is_empty() { Ok(()) } else { self.apply_writes(writes).await }
     }
 
     /// The keys of the members that are the target of a selected write, or that have such a row as
@@ -198,22 +203,27 @@ impl Oracle {
         Ok(keys)
     }
 
-    /// Every column of those of `rows` of `view` that a write targets. It reads the state and the
-    /// writes of the last `select_rows`, which must have had writes.
-    pub async fn select_images(&mut self, view: &View, rows: &[&Row]) -> Result<Rows> {
-        let (root, shard) = (view.query.get_root_table(), self.replay.shard.clone());
-        let written = rows.iter().filter_map(|row| self.written_rows.get(&(root, row.key)));
-        let keys = Vec::from_iter(written.map(|row| list_key_values(&row.key)));
+    /// Every column of the root rows of `view` with the primary keys `keys`, after the effects of `writes`.
+    pub(super) async fn select_images(
+        &mut self,
+        view: &View,
+        keys: &[Arc<Row>],
+        state: State,
+        writes: &[Arc<Write>],
+    ) -> Result<Rows> {
         if keys.is_empty() {
             return Ok(Rows::default());
         }
+        self.seek_state(view, state, writes).await?;
+        let (root, shard) = (view.query.get_root_table(), self.replay.shard.clone());
         let table = &shard.history.tables[root];
         let key_columns =
             Vec::from_iter((0..table.columns.len()).filter(|&index| table.columns[index].is_key));
-        let parameters =
-            add_rows_parameter(JsonObject::new(), format_keys(table, keys.into_iter()));
-        let sql = format_filter(table, "IN");
-        self.replay.trial.select_rows(&sql, &parameters, Some(&key_columns)).await
+        let keys = format_keys(table, keys.iter().map(|key| list_key_values(key)));
+        let parameters = add_rows_parameter(JsonObject::new(), keys);
+        let Replay { committed, trial, .. } = &mut self.replay;
+        let connection = if writes.is_empty() { committed } else { trial };
+        connection.select_rows(&format_filter(table, "IN"), &parameters, Some(&key_columns)).await
     }
 
     /// Whether `condition` is true of a row of `view`'s root table that has the values of `row`.

@@ -28,6 +28,8 @@ const QUERIES_SQL: &str = "-- name: my_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id;
 -- name: my_stocked_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id AND quantity > 0 ORDER BY id;
+-- name: my_plentiful_stock
+    SELECT id, quantity FROM items WHERE owner_id = :auth_id AND quantity > 50 ORDER BY id;
 -- name: my_plentiful_items
     SELECT id, quantity FROM my_items WHERE quantity > 2 ORDER BY id;
 -- name: my_empty_items
@@ -47,6 +49,9 @@ const QUERIES_SQL: &str = "-- name: my_items
 -- name: my_item_count_with_keys
 -- keys: items
     SELECT count(*), count(quantity) FROM items WHERE owner_id = :auth_id;
+-- name: my_item_counts_by_quantity
+-- keys: items
+    SELECT quantity, count(*) FROM items WHERE owner_id = :auth_id GROUP BY quantity ORDER BY quantity;
 -- name: my_items_with_parts
 -- keys: parts
     SELECT id, quantity FROM items
@@ -58,6 +63,8 @@ const MUTATIONS_SQL: &str = "-- name: take_item
     UPDATE items SET quantity = quantity - 1 WHERE id = :id AND owner_id = :auth_id;
 -- name: claim_item
     UPDATE items SET owner_id = :auth_id WHERE id = :id;
+-- name: restock_item
+    UPDATE items SET quantity = 100 WHERE id = :id;
 -- name: release_item
     UPDATE items SET owner_id = NULL WHERE id = :id AND owner_id = :auth_id;
 -- name: delete_part

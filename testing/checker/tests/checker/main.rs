@@ -1,5 +1,6 @@
 //! Checks scripted logs and transactions, each with one defect, against real PostgreSQL servers.
 
+mod copies;
 mod harness;
 mod key_move;
 mod screen;

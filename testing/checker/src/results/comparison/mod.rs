@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde_json::Value;
 
-use super::evidence::{Evidence, Variant, collect_keys};
+use super::evidence::{Evidence, Variant, collect_keys, get_window_size};
 use crate::application::{MutationStatement, Query, ValueSource, WriteKind};
 use crate::connection::Row;
 use crate::device::{Observation, Snapshot, Write};
@@ -124,6 +124,22 @@ impl<'a> Comparison<'a> {
             && !variant.map_or(self.expected.contains_key(&key), |v| self.has_row(v, key))
     }
 
+    /// The last state at which the device has shown the row, and at which it matches with the writes.
+    /// It is that of another result, either now or when a pending write to the row was made.
+    pub fn find_newest_match(&self, key: u64) -> Option<State> {
+        let peers = self.observation.overlay.iter().flat_map(|overlay| &overlay.peers);
+        let contexts = self.list_writes(key).filter_map(|(write, _)| write.context.get());
+        let has_row = |other: &&Arc<Snapshot>| {
+            let query = &other.view.query;
+            query.get_root_table() == self.query.get_root_table()
+                && !query.is_count()
+                && other.get_rows().iter().any(|row| row.key == key)
+                && !self.is_admitted_but_absent(key, other.state)
+        };
+        let results = peers.chain(contexts.flat_map(|context| &context.results));
+        results.filter(has_row).map(|other| other.state).max()
+    }
+
     pub fn create_problem(&self, key: u64, rule: Rule, mut message: String) -> Problem {
         if let Some((write, _)) = self.list_writes(key).next() {
             message += &format!("; its first pending write is {write}");
@@ -207,8 +223,37 @@ impl<'a> Comparison<'a> {
         })
     }
 
+    /// The written root row `key` with the pending writes, at each position of the device from `state_min` on.
+    fn list_images(
+        &self,
+        key: u64,
+        state_min: State,
+    ) -> impl Iterator<Item = &'a Row> + Clone + use<'a> {
+        let variants =
+            self.evidence.variants.iter().map(|variant| (variant.state, &variant.images));
+        (variants.chain([(self.result.state, &self.evidence.images)]))
+            .filter(move |(state, _)| *state >= state_min)
+            .filter_map(move |(_, images)| images.iter().find(|image| image.key == key))
+            .map(|image| &**image)
+    }
+
+    /// Whether a write sorts the row into a full window, which cannot tell that the row has stopped matching.
+    fn may_return_to_window(&self, key: u64) -> bool {
+        self.result.is_awaiting_confirmation
+            && self.confirmed.len() > get_window_size(&self.result.view)
+            && self.query.sort_columns.iter().any(|&(table, column)| {
+                table == self.query.get_root_table() && self.find_assignment(key, column).is_some()
+            })
+    }
+
     /// The versions of the row from other positions that the result may show.
     fn list_variant_rows(&self, key: u64) -> impl Iterator<Item = &'a Row> {
+        self.list_variants(key).map(|(_, row)| row)
+    }
+
+    /// Each of [`Self::list_variant_rows`] with its state.
+    fn list_variants(&self, key: u64) -> impl Iterator<Item = (State, &'a Row)> {
+        let may_return = !self.confirmed.contains_key(&key) && self.may_return_to_window(key);
         let is_member = self.is_member(key) && !self.query.is_count();
         // A retained row does not return, but it may wait beyond the limit or inside a count.
         let may_be_retained =
@@ -225,8 +270,9 @@ impl<'a> Comparison<'a> {
             let is_allowed = (variant.state > self.result.state && (is_written || is_decided))
                 || (is_unconfirmed && variant.origin.has_last_copy)
                 || (!is_member && variant.admitted_keys.contains(&key))
+                || (may_return && variant.origin.image_write_id.is_some())
                 || (!is_member && is_written && was_shown_there && may_be_retained);
-            is_allowed.then_some(&**row)
+            is_allowed.then_some((variant.state, &**row))
         })
     }
 }

@@ -111,7 +111,7 @@ impl Comparison<'_> {
         let candidates =
             Vec::from_iter(own_expected.into_iter().chain(self.list_variant_rows(key)));
         // A row that stays for its write follows the newest copy of its root, which need not match.
-        let is_newer_copy = expected.is_none() && member.is_none() && self.is_one_image(row);
+        let is_newer_copy = member.is_none() && self.is_one_image(row, expected.is_some());
         let is_explained = |(index, value): (u32, &Value)| {
             if is_newer_copy && matches!(self.query.outputs[index as usize], Some((0, _))) {
                 return true;
@@ -167,9 +167,7 @@ impl Comparison<'_> {
     /// Whether a pending write targets `row`, and each of its root's values is that of a position of
     /// the device with the pending writes.
     fn has_values_of_image(&self, row: &Row) -> bool {
-        let variants = self.evidence.variants.iter().map(|variant| &variant.images);
-        let images = variants.chain([&self.evidence.images]).flat_map(|images| images.iter());
-        let images = images.filter(|image| image.key == row.key);
+        let images = self.list_images(row.key, 0);
         let is_explained = |(index, value): (u32, &Value)| {
             let Some((0, column)) = self.query.outputs[index as usize] else { return true };
             !row.content.is_known(index)
@@ -181,10 +179,10 @@ impl Comparison<'_> {
     }
 
     /// Whether `row` was shown before, and all its root's values are those of one position of the
-    /// device with the pending writes.
-    fn is_one_image(&self, row: &Row) -> bool {
-        let variants = self.evidence.variants.iter().map(|variant| &variant.images);
-        let mut images = variants.chain([&self.evidence.images]).flat_map(|images| images.iter());
+    /// device with the pending writes. If the row `is_expected`, that position is after the result's.
+    fn is_one_image(&self, row: &Row, is_expected: bool) -> bool {
+        let state_min = if is_expected { self.result.state + 1 } else { 0 };
+        let mut images = self.list_images(row.key, state_min);
         let has_values = |image: &Row| {
             (0..).zip(&row.content.values).all(|(index, value)| {
                 let Some((0, column)) = self.query.outputs[index as usize] else { return true };
@@ -194,7 +192,7 @@ impl Comparison<'_> {
         self.previous_keys.contains(&row.key)
             && self.result.is_awaiting_confirmation
             && !self.evidence.removed_keys.contains(&row.key)
-            && images.any(|image| image.key == row.key && has_values(image))
+            && images.any(has_values)
     }
 
     /// A column of the root that is unknown or predicted, although the device has its value.
