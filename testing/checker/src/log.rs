@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 pub type JsonObject = serde_json::Map<String, Value>;
 
@@ -89,7 +89,12 @@ pub enum Event {
     Link(LinkEvent),
     /// The process is running and has logged every event of the SDK, so the last results are what
     /// its screen shows. A sampled device logs it once a second.
-    Probe,
+    Probe {
+        /// On a light device: the subscriptions whose last notification is `current`, and whose
+        /// `get_result` is not. Its driver sends no notification during a step.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        expired: Vec<SubscriptionId>,
+    },
     /// The result of every subscription once the writers had stopped and the device had converged
     /// or run out of time. A delta is relative to the subscription's last result.
     Final(Vec<ShownResult>),

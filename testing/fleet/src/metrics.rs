@@ -14,7 +14,7 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,6 +41,12 @@ pub enum Metric {
         device: u32,
         time_us: u64,
     },
+    /// While its link was up, the device lost a connection or waited for a verdict or a confirmation.
+    Disturbed {
+        device: u32,
+        start_us: u64,
+        end_us: u64,
+    },
     /// A reconnect's WebSocket payload, and the compressed size of its writes and changed rows.
     ReconnectSize {
         frame_bytes: u64,
@@ -58,10 +64,19 @@ pub enum Metric {
         device: u32,
         time_us: u64,
     },
+    /// The [`Self::Commit`] with `device` and `time_us` returned at `end_us`, and ends before `end_lsn`.
+    Committed {
+        device: u32,
+        time_us: u64,
+        end_us: u64,
+        end_lsn: u64,
+    },
     /// The checkpoint at `lsn` changed the shown rows with these keys.
     Changed {
         device: u32,
         time_us: u64,
+        /// That of their lists' checkpoint before, if their subscriptions have had one.
+        previous_lsn: Option<u64>,
         lsn: u64,
         keys: Vec<u64>,
     },
@@ -84,6 +99,8 @@ pub enum Metric {
         description: String,
     },
     Fault {
+        /// In the workload's `faults`.
+        index: usize,
         time_us: u64,
         description: String,
     },

@@ -1,7 +1,7 @@
 //! Faults of one thread of a node. The run requests them through a file in the node's data directory.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -10,8 +10,6 @@ use muster_server::{NodeThread, StepHook};
 use crate::schedule::sleep_until;
 use crate::workload::Action;
 
-/// A node gives its first device to this partition.
-const PARTITION_INDEX: usize = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DETECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -19,21 +17,26 @@ fn get_request_path(data_directory: &Path, action: Action) -> PathBuf {
     data_directory.join(format!("{action:?}"))
 }
 
+/// The first partition with a device that sees a request takes it.
 pub fn create_hook(data_directory: &Path) -> StepHook {
-    let data_directory = data_directory.to_owned();
+    let (data_directory, blocked_thread) = (data_directory.to_owned(), Mutex::new(()));
     Arc::new(move |thread| {
         let (panic_action, blocking_actions) = match thread {
-            NodeThread::Partition(PARTITION_INDEX) => {
+            NodeThread::Partition(_) => {
                 (Action::PanicPartition, &[Action::OverflowPartition, Action::HangPartition][..])
             }
-            NodeThread::Partition(_) => return,
             NodeThread::SetTracker => (Action::PanicSetTracker, &[][..]),
         };
         let get_path = |action| get_request_path(&data_directory, action);
         let is_requested = std::fs::remove_file(get_path(panic_action)).is_ok();
         assert!(!is_requested, "the workload requests a panic");
-        while blocking_actions.iter().any(|&action| get_path(action).exists()) {
-            std::thread::sleep(POLL_INTERVAL);
+        let must_block = || blocking_actions.iter().any(|&action| get_path(action).exists());
+        if must_block()
+            && let Ok(_guard) = blocked_thread.try_lock()
+        {
+            while must_block() {
+                std::thread::sleep(POLL_INTERVAL);
+            }
         }
     })
 }

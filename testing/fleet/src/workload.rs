@@ -187,6 +187,8 @@ pub struct Check {
     pub sample_fraction: Option<f64>,
     /// The time that the devices have to converge after the writers stop.
     pub convergence_timeout_s: Option<f64>,
+    /// The longest that a change may take to a connected device, without the time for which the primary was down.
+    pub freshness_timeout_s: Option<f64>,
     /// Full devices read all their rows before and after their reconnect, to size its changes.
     pub measures_changes: bool,
     /// Sampled devices log the rows of a large set that has at most this many.
@@ -264,6 +266,20 @@ impl Fault {
         );
         ensure!(flush_ms <= FLUSH_MS_MAX, "{name}.flush_ms = {flush_ms} is above {FLUSH_MS_MAX}");
         Ok(())
+    }
+
+    /// Whether the run fails unless a device notices the fault. The others cannot miss the devices, as a fault of the
+    /// primary, of the relay or of their own processes, or must not disturb them, as that of one standby.
+    pub fn must_disturb_devices(&self, has_relay: bool) -> bool {
+        match self.target {
+            Target::StreamLeader if has_relay => false,
+            Target::Node | Target::StreamLeader => {
+                !matches!(self.action, Action::Add | Action::PanicSetTracker)
+            }
+            Target::Table => true,
+            Target::Devices => self.is_on_device_links(),
+            Target::DatabasePrimary | Target::DatabaseStandby | Target::Mover => false,
+        }
     }
 
     /// Each device injects such a fault into its own link.

@@ -125,6 +125,9 @@ impl Driver<'_> {
             let step_started_at = Instant::now();
             let watchdog = &watchdogs[self.index];
             let _step = watchdog.start_step();
+            if !self.sessions.is_empty() {
+                watchdog.run_hook();
+            }
             watchdog.start_backlog();
             let has_backlog = self.handle_stream_events(step_started_at + STREAM_TIME_SLICE);
             take_batch(completion, &mut completions).for_each(|item| self.handle_completion(item));

@@ -23,7 +23,8 @@ pub enum NodeThread {
     SetTracker,
 }
 
-/// Runs on a thread at the start of each step. Fault tests panic or block in it.
+/// Runs at the start of each step of the set tracker, and of a partition that serves a device. Fault tests
+/// panic or block in it.
 pub type StepHook = Arc<dyn Fn(NodeThread) + Send + Sync>;
 
 /// It counts checks and reads no clock, so a pause of the whole process is no stall.
@@ -55,9 +56,12 @@ impl Watchdog {
 
     pub fn start_step(&self) -> StepGuard<'_> {
         self.step_age.store(1, Ordering::Relaxed);
-        let guard = StepGuard(self);
+        StepGuard(self)
+    }
+
+    /// Call it during a step.
+    pub fn run_hook(&self) {
         self.hook.iter().for_each(|hook| hook(self.thread));
-        guard
     }
 
     /// Call it during a step. A step that makes progress is neither a stall nor a hang.

@@ -119,6 +119,7 @@ impl<Deliver: Fn(SetDelivery, Digest)> Driver<'_, Deliver> {
     /// Returns `None` when the node stops.
     fn run_step(&mut self, inputs: &Receiver<Input>) -> Option<()> {
         let step = self.sets.watchdog.start_step();
+        self.sets.watchdog.run_hook();
         while let Some(input) = self.batch.pop_front() {
             self.handle_input(input)?;
             self.sets.watchdog.record_progress();

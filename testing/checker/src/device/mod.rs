@@ -229,11 +229,12 @@ impl Reader<'_> {
                 let time_us = self.time_us.saturating_sub(COMMIT_TIME_TOLERANCE_US);
                 self.required_state = self.shard.history.get_state_at(time_us);
             }
-            Event::Probe => {
+            Event::Probe { expired } => {
                 let current =
-                    Vec::from_iter(self.subscriptions.values().filter_map(|subscription| {
-                        let is_current =
-                            subscription.last_result.as_ref()?.status == Status::Current;
+                    Vec::from_iter(self.subscriptions.iter().filter_map(|(id, subscription)| {
+                        let is_current = subscription.last_result.as_ref()?.status
+                            == Status::Current
+                            && !expired.contains(id);
                         self.create_snapshot(subscription).filter(|_| is_current)
                     }));
                 let history = &self.shard.history;

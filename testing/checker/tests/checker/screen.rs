@@ -388,9 +388,23 @@ async fn current_result_has_every_change_that_is_five_seconds_old() {
         run.run_sql(sql);
         for offset_s in [6, 7] {
             run.clock_offset_s = offset_s;
-            run.log(Event::Probe);
+            run.log(Event::Probe { expired: Vec::new() });
         }
         assert_eq!(run.list_broken_rules().await, expected, "{query} {sql}");
+    }
+}
+
+#[tokio::test]
+async fn probe_excuses_only_the_results_whose_getter_has_expired_them() {
+    for (expired_id, expected) in [(0, &[][..]), (1, &[Rule::Freshness])] {
+        let mut run = Run::start().await;
+        run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+        run.run_sql(DECREMENT_SQL);
+        for offset_s in [6, 7] {
+            run.clock_offset_s = offset_s;
+            run.log(Event::Probe { expired: vec![expired_id] });
+        }
+        assert_eq!(run.list_broken_rules().await, expected, "{expired_id}");
     }
 }
 
@@ -402,9 +416,9 @@ async fn current_result_may_equal_a_later_state_than_its_time_requires() {
         run.show_checkpoint(0, &[(1, 5), (2, 5)]);
         run.run_sql(DECREMENT_SQL);
         run.clock_offset_s = 5;
-        run.log(Event::Probe);
+        run.log(Event::Probe { expired: Vec::new() });
         run.run_sql(&format!("UPDATE items SET quantity = {quantity} WHERE id = 1"));
-        run.log(Event::Probe);
+        run.log(Event::Probe { expired: Vec::new() });
         assert_eq!(run.list_broken_rules().await, expected, "{quantity}");
     }
 }

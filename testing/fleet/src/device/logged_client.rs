@@ -1,5 +1,6 @@
 //! One opening of a device's store: it calls the SDK, and logs and measures what the SDK reports.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result};
 use muster_checker::log::{self, LogWriter, ShownResult, SubscriptionId, get_time_us};
 use muster_client::{
     AppliedCheckpoint, Client, ConnectionStatus, ConnectionTiming, Event, Events, MutationId,
-    QueryId, ResultChange,
+    QueryId, QueryStatus, ResultChange,
 };
 use muster_plan::JsonObject;
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -22,6 +23,8 @@ use crate::link::Link;
 use crate::metrics::{Cause, Finished, Metric, SetConfirmed, Settled, Stages, Traffic};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A shorter wait for a verdict or a confirmation is no [`Metric::Disturbed`].
+const DISTURBANCE_MIN_US: u64 = 1_000_000;
 
 /// Invariant: events are read only in this type's methods, and never during `subscribe`, so every
 /// event about a query follows that query's `Subscribe` in the log.
@@ -42,6 +45,8 @@ pub struct LoggedClient<'a> {
     is_connected: bool,
     /// The next notification is caused by a checkpoint.
     checkpoint_lsn: Option<u64>,
+    /// Since when the device has not been idle while its link was up.
+    wait_start_us: Option<u64>,
     settlings: Vec<Settling>,
     /// With `check.measures_changes`: the rows before the reconnect.
     saved_rows: Option<Snapshot>,
@@ -85,6 +90,7 @@ impl<'a> LoggedClient<'a> {
             watermark: status.watermark,
             is_connected: false,
             checkpoint_lsn: None,
+            wait_start_us: None,
             settlings: Vec::new(),
             saved_rows: None,
             written_arguments: Vec::new(),
@@ -129,6 +135,8 @@ impl<'a> LoggedClient<'a> {
                 && (!is_large_set || self.context.config.workload.check.set_row_count_max > 0),
             is_full: self.plan.is_full,
             confirmed_watermark: None,
+            confirmed_lsn: None,
+            previous_lsn: None,
             result: None,
             row_hashes: Vec::new(),
             row_digest: log::ResultDigest::from_row_hashes(&[]),
@@ -193,7 +201,7 @@ impl<'a> LoggedClient<'a> {
                 biased;
                 event = self.events.receive_event() => self.handle_event(event?).await?,
                 output = &mut future => return Ok(output),
-                _ = self.probes.tick(), if self.plan.is_sampled => self.log.append(log::Event::Probe)?,
+                _ = self.probes.tick(), if self.plan.is_sampled => self.log_probe()?,
             }
         }
     }
@@ -210,10 +218,21 @@ impl<'a> LoggedClient<'a> {
                 biased;
                 () = &mut timeout => break,
                 event = self.events.receive_event() => self.handle_event(event?).await?,
-                _ = self.probes.tick(), if self.plan.is_sampled => self.log.append(log::Event::Probe)?,
+                _ = self.probes.tick(), if self.plan.is_sampled => self.log_probe()?,
             }
         }
         Ok(())
+    }
+
+    /// A light device's steps block its driver, so only the SDK's getter expires a result meanwhile.
+    fn log_probe(&self) -> Result<()> {
+        let is_expired = |query: &&TrackedQuery| {
+            !self.plan.is_full
+                && query.is_current()
+                && query.subscription.get_result().status != QueryStatus::Current
+        };
+        let expired = self.queries.iter().filter(is_expired).map(|query| query.id).collect();
+        Ok(self.log.append(log::Event::Probe { expired })?)
     }
 
     pub fn get_event_count(&self) -> u64 {
@@ -229,6 +248,7 @@ impl<'a> LoggedClient<'a> {
         self.queries.iter_mut().for_each(|query| query.confirmed_watermark = None);
         let (last_pending_id, traffic) = (self.last_saved_id, self.count_traffic().await?);
         let have_lists_settled = false;
+        self.wait_start_us.get_or_insert(start_us);
         self.settlings.push(Settling {
             cause,
             start_us,
@@ -264,6 +284,9 @@ impl<'a> LoggedClient<'a> {
     async fn handle_connection_status(&mut self, status: ConnectionStatus) -> Result<()> {
         let is_connected = status == ConnectionStatus::Connected;
         let is_lost = std::mem::replace(&mut self.is_connected, is_connected) && !is_connected;
+        if is_lost && !self.link.is_down() {
+            self.record_disturbance(get_time_us())?;
+        }
         // A device whose lists have not settled is already being timed, from an earlier start.
         let is_timed = self.settlings.iter().any(|settling| !settling.have_lists_settled);
         if is_lost && !is_timed && !self.link.is_down() && self.context.schedule.has_started() {
@@ -271,6 +294,22 @@ impl<'a> LoggedClient<'a> {
             let device = self.plan.index;
             self.context.metrics.append(&Metric::Disconnected { device, time_us })?;
             self.begin_settling(Cause::ConnectionLost, time_us).await?;
+        }
+        Ok(())
+    }
+
+    fn record_disturbance(&self, start_us: u64) -> Result<()> {
+        let (device, end_us) = (self.plan.index, get_time_us());
+        self.context.metrics.append(&Metric::Disturbed { device, start_us, end_us })
+    }
+
+    fn track_wait(&mut self) -> Result<()> {
+        if !self.is_idle() && !self.link.is_down() && self.context.schedule.has_started() {
+            self.wait_start_us.get_or_insert_with(get_time_us);
+        } else if let Some(start_us) = self.wait_start_us.take()
+            && get_time_us() >= start_us + DISTURBANCE_MIN_US
+        {
+            self.record_disturbance(start_us)?;
         }
         Ok(())
     }
@@ -306,27 +345,31 @@ impl<'a> LoggedClient<'a> {
             Event::Connection(status) => self.handle_connection_status(status).await?,
         }
         self.link.set_expects_reply(self.is_connected && self.watermark < self.last_saved_id);
-        Ok(())
+        self.track_wait()
     }
 
     fn handle_notification(&mut self, changes: Vec<ResultChange>) -> Result<()> {
         let time_us = get_time_us();
-        let mut keys = Vec::new();
-        let mut results = Vec::new();
+        let (mut results, mut keys_by_lsn) = (Vec::new(), BTreeMap::<_, Vec<u64>>::new());
         for ResultChange { result, .. } in changes {
             if let Some(query) = self.find_query(result.query_id) {
-                results.push(query.record_result(result, &mut keys));
+                let keys = keys_by_lsn.entry(query.previous_lsn).or_default();
+                results.push(query.record_result(result, keys));
             }
         }
         if !results.is_empty() {
             self.log.append(log::Event::Notification(results))?;
         }
-        let is_in_window = self.context.schedule.has_started();
-        if let Some(lsn) = self.checkpoint_lsn.filter(|_| is_in_window && !keys.is_empty()) {
+        let Some(lsn) = self.checkpoint_lsn.filter(|_| self.context.schedule.has_started()) else {
+            return Ok(());
+        };
+        for (previous_lsn, mut keys) in keys_by_lsn.into_iter().filter(|(_, keys)| !keys.is_empty())
+        {
             keys.sort_unstable();
             keys.dedup();
             let device = self.plan.index;
-            self.context.metrics.append(&Metric::Changed { device, time_us, lsn, keys })?;
+            let metric = Metric::Changed { device, time_us, previous_lsn, lsn, keys };
+            self.context.metrics.append(&metric)?;
         }
         Ok(())
     }
@@ -339,6 +382,7 @@ impl<'a> LoggedClient<'a> {
         let mut subscriptions = Vec::new();
         for query in self.queries.iter_mut().filter(|query| query_ids.contains(&query.source_id)) {
             query.confirmed_watermark = Some(watermark);
+            query.previous_lsn = query.confirmed_lsn.replace(position.lsn);
             subscriptions.push(query.id);
         }
         let is_confirmed = |name: &str| {

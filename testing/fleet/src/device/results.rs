@@ -29,6 +29,9 @@ pub struct TrackedQuery {
     pub is_full: bool,
     /// The watermark of the last checkpoint since the link returned.
     pub confirmed_watermark: Option<MutationId>,
+    /// The positions of the subscription's last checkpoint and of the one before.
+    pub confirmed_lsn: Option<u64>,
+    pub previous_lsn: Option<u64>,
     pub result: Option<Arc<QueryResult>>,
     pub row_hashes: Vec<u64>,
     pub row_digest: ResultDigest,

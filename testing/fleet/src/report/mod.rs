@@ -1,5 +1,6 @@
 //! The report of a run, computed from the metrics of all roles and the checker's verdict.
 
+mod faults;
 mod freshness;
 mod latency;
 mod set_change;
@@ -9,6 +10,7 @@ mod usage;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result};
+use faults::{FaultReport, list_faults};
 use freshness::measure_freshness;
 pub use latency::{CURVE_PERCENTS, Percentiles};
 use latency::{Stage, count_transports, measure_stages};
@@ -53,6 +55,8 @@ pub struct Report {
     lists_stages_ms: Vec<Stage>,
     transports: BTreeMap<String, usize>,
     freshness_ms: Percentiles,
+    /// The same without the time for which the primary was down.
+    available_freshness_ms: Percentiles,
     #[serde(skip_serializing_if = "Option::is_none")]
     set_change: Option<SetChangeReport>,
     results_shown: u64,
@@ -78,7 +82,7 @@ pub struct Report {
     device_host_cpu_fraction: f64,
     is_timing_valid: bool,
     dispatcher: DispatcherCounts,
-    faults: Vec<TimedEvent>,
+    faults: Vec<FaultReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     move_steps: Vec<TimedEvent>,
     table_rows: BTreeMap<String, u64>,
@@ -148,7 +152,6 @@ struct Collected<'a> {
     backlogs: Vec<(u32, u64)>,
     mutations: Mutations,
     dispatcher: DispatcherCounts,
-    faults: Vec<(u64, &'a String)>,
     move_steps: Vec<(u64, &'a String)>,
     table_rows: BTreeMap<String, u64>,
 }
@@ -189,7 +192,6 @@ impl<'a> Collected<'a> {
                 self.dispatcher.transactions += transaction_count;
                 self.dispatcher.failures += failure_count;
             }
-            Metric::Fault { time_us, description } => self.faults.push((*time_us, description)),
             Metric::MoveStep { time_us, description } => {
                 self.move_steps.push((*time_us, description))
             }
@@ -201,7 +203,10 @@ impl<'a> Collected<'a> {
             Metric::FormatVersion(_)
             | Metric::Usage(_)
             | Metric::LinkReturned { .. }
+            | Metric::Fault { .. }
+            | Metric::Disturbed { .. }
             | Metric::Commit { .. }
+            | Metric::Committed { .. }
             | Metric::CommitFailed { .. }
             | Metric::Changed { .. }
             | Metric::SetChanging { .. }
@@ -267,6 +272,7 @@ impl Report {
     pub fn create(workload: &Workload, metrics: &[Metric], check: CheckReport) -> Result<Self> {
         let mut collected = Collected::default();
         metrics.iter().for_each(|metric| collected.add_metric(metric));
+        collected.move_steps.sort_unstable();
         let hosts = &collected.hosts;
         let first_host =
             hosts.first().context("the output directory has no device host's metrics")?;
@@ -312,14 +318,11 @@ impl Report {
             collected.measure_settling(devices, false)
         };
 
-        let list_events = |events: &[(u64, &String)]| {
-            let mut events = Vec::from_iter(events.iter().map(|&(time_us, text)| TimedEvent {
-                at_s: round(to_seconds(time_us)),
-                description: text.clone(),
-            }));
-            events.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
-            events
-        };
+        let get_link_delay_ms = |device| classes[get_class(device)].round_trip_ms / 2.0;
+        let move_steps = collected.move_steps.iter().map(|&(time_us, text)| TimedEvent {
+            at_s: round(to_seconds(time_us)),
+            description: text.clone(),
+        });
 
         let mut report = Self {
             failures: Vec::new(),
@@ -344,9 +347,12 @@ impl Report {
                 &workload.network,
             ),
             transports: count_transports(list_settled(false).copied()),
-            freshness_ms: measure_freshness(metrics, |device| {
-                classes[get_class(device)].round_trip_ms / 2.0
-            }),
+            freshness_ms: measure_freshness(metrics, &[], get_link_delay_ms),
+            available_freshness_ms: measure_freshness(
+                metrics,
+                &faults::list_primary_outages(workload, metrics),
+                get_link_delay_ms,
+            ),
             set_change: workload.set_change.as_ref().map(|_| {
                 SetChangeReport::new(
                     metrics,
@@ -389,8 +395,8 @@ impl Report {
             device_host_cores: core_count,
             device_host_cpu_fraction: round(device_cpu_fraction),
             is_timing_valid: device_cpu_fraction <= DEVICE_CPU_FRACTION_MAX,
-            faults: list_events(&collected.faults),
-            move_steps: list_events(&collected.move_steps),
+            faults: list_faults(workload, metrics, |time_us| round(to_seconds(time_us))),
+            move_steps: move_steps.collect(),
             violation_examples: check.examples,
             unsettled_examples: unsettled.into_iter().take(EXAMPLE_COUNT_MAX).collect(),
             workload: workload.clone(),
@@ -415,6 +421,16 @@ impl Report {
         }
         if self.set_change.as_ref().is_some_and(|change| !change.has_settled()) {
             failures.push("the set change did not reach every device".to_owned());
+        }
+        failures.extend(self.faults.iter().filter_map(FaultReport::find_failure));
+        if let Some(timeout_s) = self.workload.check.freshness_timeout_s {
+            match self.available_freshness_ms.max.map(|time_ms| time_ms / 1e3) {
+                Some(time_s) if time_s <= timeout_s => {}
+                Some(time_s) => failures.push(format!(
+                    "a change took {time_s:.1} s, which is above check.freshness_timeout_s = {timeout_s}"
+                )),
+                None => failures.push("check.freshness_timeout_s has no sample".to_owned()),
+            }
         }
         let has_moved = self.move_steps.iter().any(|step| step.description.starts_with("finished"));
         if self.workload.key_move.is_some() && !has_moved {

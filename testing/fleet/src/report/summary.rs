@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Percentiles, Report};
+use super::{FaultReport, Percentiles, Report};
 
 impl Display for Percentiles {
     fn fmt(&self, output: &mut Formatter<'_>) -> Result {
@@ -61,10 +61,14 @@ impl Report {
                 mutations.pushed, mutations.applied, mutations.rejected, self.mutations_per_s,
             ),
         )?;
-        for (label, events) in [("Fault", &self.faults), ("Move", &self.move_steps)] {
-            for event in events {
-                write_line(label, format!("at {:.1} s: {}", event.at_s, event.description))?;
-            }
+        for FaultReport { at_s, description, disturbed_devices: count, .. } in &self.faults {
+            write_line(
+                "Fault",
+                format!("at {at_s:.1} s: {description}; {count} devices disturbed"),
+            )?;
+        }
+        for step in &self.move_steps {
+            write_line("Move", format!("at {:.1} s: {}", step.at_s, step.description))?;
         }
         write_line("Lists settled", self.lists_settle_ms.to_string())?;
         write_line("All settled", self.all_settle_ms.to_string())?;
@@ -102,6 +106,9 @@ impl Report {
         let transports = self.transports.iter().map(|(name, count)| format!("{name} {count}"));
         write_line("Transports", Vec::from_iter(transports).join(", "))?;
         write_line("Freshness", self.freshness_ms.to_string())?;
+        if self.workload.has_database_failure() {
+            write_line("With a primary", self.available_freshness_ms.to_string())?;
+        }
         write_line(
             "Bytes",
             format!(

@@ -441,8 +441,7 @@ impl Dispatcher {
         let observe = transaction.observe.filter(|_| row_count > 0);
         let mut lsn = 0;
         if transaction.is_set_change || observe.is_some() {
-            let rows = connection.client.query_typed("SELECT pg_current_wal_insert_lsn()", &[]);
-            lsn = rows.await?[0].get::<_, PgLsn>(0).into();
+            lsn = read_insert_lsn(connection).await?;
         }
         let time_us = get_time_us();
         if transaction.is_set_change {
@@ -460,8 +459,17 @@ impl Dispatcher {
             self.metrics.append(&Metric::CommitFailed { device, time_us })?;
         }
         outcome?;
+        if observe.is_some() {
+            let (end_us, end_lsn) = (get_time_us(), read_insert_lsn(connection).await?);
+            self.metrics.append(&Metric::Committed { device, time_us, end_us, end_lsn })?;
+        }
         Ok(row_count > 0)
     }
+}
+
+async fn read_insert_lsn(connection: &Connection) -> Result<u64> {
+    let rows = connection.client.query_typed("SELECT pg_current_wal_insert_lsn()", &[]).await?;
+    Ok(rows[0].get::<_, PgLsn>(0).into())
 }
 
 fn is_refused_by_move(error: &anyhow::Error) -> bool {

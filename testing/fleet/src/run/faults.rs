@@ -57,6 +57,7 @@ pub async fn inject_faults(machine: &Machine, servers: &Servers, start_us: u64) 
         sleep_until(add_seconds(start_us, fault.at_s)).await;
         let mut injection = Injection {
             name: format!("faults.{index}"),
+            index: index as usize,
             fault,
             end_us: add_seconds(start_us, fault.at_s + fault.duration_s),
             random: create_random(machine.workload.seed, "fault target", index),
@@ -70,6 +71,7 @@ pub async fn inject_faults(machine: &Machine, servers: &Servers, start_us: u64) 
 
 struct Injection<'a> {
     name: String,
+    index: usize,
     fault: &'a Fault,
     end_us: u64,
     random: Random,
@@ -81,7 +83,7 @@ struct Injection<'a> {
 #[derive(Serialize, Deserialize)]
 struct Candidate {
     name: String,
-    file_count: usize,
+    device_count: usize,
     is_relay: bool,
 }
 
@@ -110,7 +112,8 @@ impl<'a> Injection<'a> {
         let description = format!("{} {target} for {duration_s} s", toml::Value::try_from(action)?)
             .replace('"', "");
         print_progress(&format!("fault: {description}"));
-        self.machine.metrics.append(&Metric::Fault { time_us: get_time_us(), description })
+        let (index, time_us) = (self.index, get_time_us());
+        self.machine.metrics.append(&Metric::Fault { index, time_us, description })
     }
 
     fn get_database_url(&self) -> &str {
@@ -167,21 +170,21 @@ impl<'a> Injection<'a> {
 
     /// All machines choose the same node. Returns `None` if another machine runs it.
     async fn choose_node(&mut self) -> Result<Option<&'a Node>> {
-        let (relay_address, mut running) = (self.find_relay_address().await?, Vec::new());
-        for node in self.list_nodes() {
+        let relay_address = self.find_relay_address().await?;
+        let running = self.list_nodes().map(async |node| {
             let (name, is_relay) = (node.name.clone(), Some(node.relay_address) == relay_address);
-            let file_count = node.count_open_files().await?;
-            running.extend(file_count.map(|file_count| Candidate { name, file_count, is_relay }));
-        }
+            let count = node.count_devices().await?;
+            anyhow::Ok(count.map(|device_count| Candidate { name, device_count, is_relay }))
+        });
+        let running = try_join_all(running).await?.into_iter().flatten();
         let running = self.machine.exchange.gather_lists(&self.name, running).await?;
         let chosen = if self.fault.target == Target::StreamLeader {
             // If every node has its own slot, the stream leader is the busiest one.
-            running.iter().max_by_key(|node| (node.is_relay, node.file_count))
+            running.iter().max_by_key(|node| (node.is_relay, node.device_count))
         } else {
             // A fault on a node that serves no device would test nothing.
-            let idle_count = running.iter().map(|node| node.file_count).min().unwrap_or(0);
-            let get_weight = |node: &Candidate| (node.file_count - idle_count).pow(2) + 1;
-            running.choose_weighted(&mut self.random, get_weight).ok()
+            let chosen = running.choose_weighted(&mut self.random, |node| node.device_count.pow(2));
+            chosen.ok().or(running.first())
         };
         let name = &chosen.context("no node is running")?.name;
         Ok(self.servers.nodes.iter().find(|node| node.name == *name))
@@ -208,6 +211,12 @@ impl<'a> Injection<'a> {
             | Action::OverflowPartition
             | Action::HangPartition
             | Action::PanicSetTracker) => {
+                // The devices do not notice a tracker that recovers in time.
+                ensure!(
+                    action != Action::PanicSetTracker || node.count_devices().await? > Some(0),
+                    "{} serves no device",
+                    node.name
+                );
                 let data_directory = self.machine.get_data_directory().join(&node.name);
                 let log_path = self.machine.output_directory.join(format!("{}.log", node.name));
                 return fail_thread(action, &data_directory, &log_path, self.end_us).await;

@@ -3,8 +3,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use muster_cluster::{PortReservation, ProcessOptions, SupervisedProcess};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::Machine;
 use super::blocking::Blocking;
@@ -14,6 +17,7 @@ use crate::roles::DatabaseUrls;
 use crate::workload::Action;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Node {
     pub name: String,
@@ -114,11 +118,24 @@ impl Node {
             .await
     }
 
-    /// Grows with the devices that the node serves. `None` while it is down.
-    pub async fn count_open_files(&self) -> Result<Option<usize>> {
-        let process_id = self.inspect(SupervisedProcess::get_process_id).await?;
-        Ok(process_id
-            .and_then(|id| Some(std::fs::read_dir(format!("/proc/{id}/fd")).ok()?.count())))
+    /// `None` while the node is down, and 0 while it does not answer.
+    pub async fn count_devices(&self) -> Result<Option<usize>> {
+        let Some(_) = self.inspect(SupervisedProcess::get_process_id).await? else {
+            return Ok(None);
+        };
+        let Ok(Ok(text)) = timeout(METRICS_TIMEOUT, self.fetch_metrics()).await else {
+            return Ok(Some(0));
+        };
+        let count = text.lines().find_map(|line| line.strip_prefix("muster_sessions "));
+        Ok(Some(count.context("/metrics has no muster_sessions")?.parse()?))
+    }
+
+    async fn fetch_metrics(&self) -> Result<String> {
+        let address = (Ipv4Addr::LOCALHOST, self.admin_port.get_port());
+        let (mut stream, mut text) = (TcpStream::connect(address).await?, String::new());
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        stream.read_to_string(&mut text).await?;
+        Ok(text)
     }
 
     pub async fn wait_until_ready(&self) -> Result<()> {
