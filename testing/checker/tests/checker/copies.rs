@@ -30,7 +30,7 @@ async fn kept_row_takes_the_copy_of_a_list_that_has_every_verdict() {
     }
 }
 
-/// Items 1 and 3 run out, which only another list has seen.
+/// Items 1 and 3 run out, which only another list has seen. A derived query opens last.
 #[tokio::test]
 async fn admitted_row_takes_a_later_copy_that_does_not_match_and_a_member_does_not() {
     let cases: [(Rows, &[Rule]); 3] = [
@@ -50,6 +50,10 @@ async fn admitted_row_takes_a_later_copy_that_does_not_match_and_a_member_does_n
         run.show_checkpoint(0, &[(1, 0), (2, 5), (3, 0)]);
         run.select_subscription(0);
         run.result.is_awaiting_confirmation = true;
+        run.show_rows(rows);
+        let position = run.result.position;
+        run.subscribe("my_small_stock");
+        run.result.position = position;
         run.show_rows(rows);
         assert_eq!(run.list_broken_rules().await, expected, "{rows:?}");
     }

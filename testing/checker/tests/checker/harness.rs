@@ -28,6 +28,8 @@ const QUERIES_SQL: &str = "-- name: my_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id ORDER BY id;
 -- name: my_stocked_items
     SELECT id, quantity FROM items WHERE owner_id = :auth_id AND quantity > 0 ORDER BY id;
+-- name: my_small_stock
+    SELECT id, quantity FROM my_stocked_items WHERE quantity < 9 ORDER BY id;
 -- name: my_plentiful_stock
     SELECT id, quantity FROM items WHERE owner_id = :auth_id AND quantity > 50 ORDER BY id;
 -- name: my_plentiful_items

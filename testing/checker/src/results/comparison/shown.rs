@@ -189,7 +189,9 @@ impl Comparison<'_> {
                 !row.content.is_known(index) || image.content.values[column] == *value
             })
         };
-        self.previous_keys.contains(&row.key)
+        // A derived query that opens takes the row as its parent shows it.
+        (self.previous_keys.contains(&row.key)
+            || (is_expected && self.result.view.parent.is_some()))
             && self.result.is_awaiting_confirmation
             && !self.evidence.removed_keys.contains(&row.key)
             && images.any(has_values)
