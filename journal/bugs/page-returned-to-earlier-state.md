@@ -6,6 +6,6 @@
 
 **Cause.** Another page had created the smaller part meanwhile, and a page takes the smallest.
 
-**Fix.** [The same](page-was-emptied-at-reconnect.md): no smaller part arises beside a larger one. Choosing the newest part was not built, because a device would then keep its largest part for good.
+**Fix.** [A page takes the newest part](infinite-list-returned-to-earlier-state.md). The first fix only kept a smaller part from arising, which missed one that was already stored.
 
 **Test.** `page_returns_to_earlier_state.py`.

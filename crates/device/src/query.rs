@@ -45,6 +45,8 @@ pub(crate) struct Query {
     pub preload_count: usize,
     /// The derived and composed queries that read this one.
     pub dependent_count: usize,
+    /// A node has refused its last subscription as too large.
+    pub exceeds_limits: bool,
     /// The earlier versions that read this one. They alone do not make it subscribe.
     pub reader_count: usize,
     /// The derived or composed version that is shown until the current one has rows.
@@ -165,6 +167,7 @@ impl Query {
             subscriber_count: 0,
             preload_count: 0,
             dependent_count: 0,
+            exceeds_limits: false,
             reader_count: 0,
             earlier_id: None,
             needs_earlier_version: true,
@@ -460,6 +463,8 @@ pub(crate) struct Composed {
     /// The results of the parts from which `rows` were computed.
     pub part_rows: Vec<Rows>,
     pub composition: Composition,
+    /// A part exceeds the node's limits, and no other can replace it.
+    pub has_checked_limits: bool,
     /// The held keys of `composition` if they differ from the stored ones, with the record of a part.
     pub unsaved_keys: Option<(RecordId, Vec<u8>)>,
     pub error: Option<String>,
@@ -502,6 +507,7 @@ impl Composed {
             part_plans: inputs.iter().map(|(plan, _)| plan.clone()).collect(),
             part_rows: Vec::new(),
             composition: Composition::default(),
+            has_checked_limits: false,
             unsaved_keys: None,
             error: None,
             rows: Rows::default(),

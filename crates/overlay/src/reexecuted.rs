@@ -186,14 +186,17 @@ impl<'a> WrittenOrigin<'a> {
         }
         let mut state = RowState::new(image);
         while let Some((last_id, mutation)) = mutations.pop_first() {
-            if mutation.changes_row(&id) {
-                state.apply_mutation(&id, mutation);
-            } else if let Some(resolved) = mutation.resolve_on_row(&id, state.clone().into_image(0))
-            {
-                state.apply_mutation(&id, &resolved);
-            } else {
+            // Without an image, the mutation has only the writes of the statements that name the row's key.
+            let is_unresolved = mutation.has_filter()
+                && !(mutation.changes_row(&id) && mutation.images.contains_key(&id));
+            let resolved = is_unresolved
+                .then(|| mutation.resolve_on_row(&id, state.clone().into_image(0)))
+                .flatten();
+            let Some(effect) = resolved.as_ref().or(mutation.changes_row(&id).then_some(mutation))
+            else {
                 continue;
-            }
+            };
+            state.apply_mutation(&id, effect);
             // A later condition can find the row by a value that this mutation has assigned.
             let is_assigned = |&column: &usize| state.get_write_id(column) == last_id;
             let find_value = |column| {

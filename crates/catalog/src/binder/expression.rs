@@ -161,7 +161,9 @@ impl Binder<'_> {
             }
             NodeKind::Exists(select) => self.bind_exists(Vec::new(), select, polarity),
             NodeKind::InSubquery(operands, select) => {
+                // For a NULL array, `= ANY` is NULL where this is false.
                 if self.is_device_form
+                    && polarity == Polarity::Positive
                     && let ([left], Some(array)) = (&operands[..], select.find_unnested_array())
                 {
                     let [left, array] = [left, array].map(|node| Box::new(node.clone()));

@@ -155,6 +155,7 @@ impl Queries {
 
     /// Emits one notification with every result whose rows or status changed.
     pub fn publish_results(&mut self, log: &mut WriteLog) {
+        self.replace_refused_parts(log);
         self.refresh_results(log);
         let requested = self.by_id.iter().filter(|(_, query)| query.is_requested());
         let mut changes = Vec::new();

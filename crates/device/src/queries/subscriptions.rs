@@ -364,6 +364,7 @@ impl Queries {
             self.schedule_retry(id, retry_after, REFUSAL_BACKOFF_MAX);
         } else {
             self.get_query(id).error = Some(error.message);
+            self.get_query(id).exceeds_limits = error.code == ErrorCode::LimitExceeded;
             self.schedule_retry(id, retry_after, FAILURE_BACKOFF_MAX);
         }
     }

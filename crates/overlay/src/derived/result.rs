@@ -71,7 +71,7 @@ pub(crate) struct StoredRows {
 /// those in the encoding, unless it is empty.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct StoredRevisions {
-    retained: Revisions<(MutationId, bool)>,
+    retained: Revisions<Option<(MutationId, bool)>>,
     overflow: Revisions<bool>,
 }
 
@@ -167,7 +167,11 @@ impl DerivedResult {
                     old.root.iter().flat_map(|root| log.get_write_ids(root, 0)).copied();
                 let last_id = write_ids.filter(|&id| id <= previous.shown_id).max();
                 let state = (last_id.unwrap_or(0), old.was_member);
-                self.revisions.retained.add_state(&key, id, state);
+                self.revisions.retained.add_state(&key, id, Some(state));
+            } else if let Some(id) = write_id
+                .filter(|_| !was_shown && entry.as_ref().is_some_and(|entry| entry.is_retained))
+            {
+                self.revisions.retained.add_state(&key, id, None);
             }
             self.replace_entry(key, was_shown, entry);
         }
@@ -199,7 +203,10 @@ impl DerivedResult {
 
     /// Makes the first result start from the stored rows as they were before the undone writes.
     fn restore_revisions(&mut self, log: &Log) {
-        self.stored_rows.retained.extend(self.revisions.retained.take_undone(log));
+        for (key, state) in self.revisions.retained.take_undone(log) {
+            self.stored_rows.retained.remove(&key);
+            self.stored_rows.retained.extend(state.map(|state| (key, state)));
+        }
         self.revisions.overflow.restore_overflow(log, &mut self.stored_rows.overflow);
         for key in &self.stored_rows.overflow {
             self.window.iter_mut().for_each(|window| window.add_overflow(Key::from_slice(key)));

@@ -17,7 +17,7 @@ use crate::members::Members;
 use crate::mutation::FilteredStatement;
 use crate::query_rows::QueryRows;
 use crate::row_state::{Phase, RowState};
-use crate::tables::{Key, Presence, RowId, is_unknown};
+use crate::tables::{Key, Presence, RowId, TableId, is_unknown};
 
 #[derive(Default)]
 pub struct UndecidedRows {
@@ -231,15 +231,20 @@ impl Search<'_> {
     /// The rows that a statement without a key may change, and that the device has not found.
     fn add_statement_targets(&mut self) {
         let QueryRows { query, log, range, .. } = self.rows;
-        let mut unknown_columns = HashSet::default();
+        let (mut unknown_columns, mut updated_columns) = (HashSet::default(), HashSet::default());
         for row in list_written_rows(self.rows) {
             let state = self.rows.get_state(&row);
             let sources = query.iter_sources(row.table);
-            let columns = sources.flat_map(|source| &query.sources[source].table.columns);
+            let columns =
+                Vec::from_iter(sources.flat_map(|source| &query.sources[source].table.columns));
+            let updated =
+                columns.iter().filter(|&&&column| !state.is_new && state.get_write_id(column) > 0);
+            updated_columns.extend(updated.map(|&&column| (row.table, column)));
             let is_unknown = |&&column: &&usize| {
                 state.is_changed(column) && is_unknown(state.get_value(column, Phase::After))
             };
-            unknown_columns.extend(columns.filter(is_unknown).map(|&column| (row.table, column)));
+            unknown_columns
+                .extend(columns.into_iter().filter(is_unknown).map(|&column| (row.table, column)));
         }
         let mut mutations = log.list_unpredicted_mutations(range);
         mutations.sort_unstable_by_key(|mutation| mutation.id);
@@ -255,15 +260,21 @@ impl Search<'_> {
             for source in query.iter_sources(statement.table) {
                 if !statement.is_resolved(self.rows) {
                     let has_values = is_decidable && self.has_values(source, &columns);
-                    self.add_targets(&statement, source, has_values);
+                    self.add_targets(&statement, source, has_values, &updated_columns);
                 }
             }
         }
     }
 
     /// `has_values` says that the device has tested the filter of `statement` on every row that an
-    /// entry has of `source`.
-    fn add_targets(&mut self, statement: &FilteredStatement, source: usize, has_values: bool) {
+    /// entry has of `source`. Other writes can give its rows other values in `updated_columns`.
+    fn add_targets(
+        &mut self,
+        statement: &FilteredStatement,
+        source: usize,
+        has_values: bool,
+        updated_columns: &HashSet<(TableId, usize)>,
+    ) {
         let query = self.rows.query;
         let is_assigned = |column| statement.is_assigned(column);
         let changes_fields = iter_field_columns(query, source).any(is_assigned);
@@ -277,7 +288,12 @@ impl Search<'_> {
             (Phase::Before, may_change_members || may_admit_rows && statement.is_deletion()),
             (Phase::After, (may_change_members || may_admit_rows) && !statement.is_deletion()),
         ] {
-            let get_value = |column| statement.get_value(column, phase);
+            let get_value = |column| match !is_assigned(column)
+                && updated_columns.contains(&(statement.table, column))
+            {
+                true => &Value::Unknown,
+                false => statement.get_value(column, phase),
+            };
             if is_needed && query.test_filter(source, get_value) != Truth::NotTrue {
                 let row = create_shared_row(query, source, get_value);
                 match source > 0 || changes_fields && may_change_members {
