@@ -80,6 +80,8 @@ RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     mutation record := (SELECT deployed FROM muster.find_mutation(mutation_id) AS deployed);
     failure record := muster.try_mutation(mutation_id, arguments);
+    -- A recursive trigger changes rows until the stack overflows, as over a cycle, so only one row per statement counts then.
+    required_count bigint := greatest(1, least(failure.change_count, CASE state WHEN '54001' THEN jsonb_array_length(mutation.statements) END));
     attempt record;
     replaces_several boolean;
     substitute text;
@@ -94,7 +96,7 @@ BEGIN
             FOREACH substitute IN ARRAY ARRAY['0', '1', '{}', 'epoch', '00000000-0000-0000-0000-000000000000', '', NULL] LOOP
                 changed_arguments[index] := substitute;
                 attempt := muster.try_mutation(mutation_id, changed_arguments);
-                IF attempt.state IS NULL AND attempt.change_count >= greatest(failure.change_count, 1) THEN
+                IF attempt.state IS NULL AND attempt.change_count >= required_count THEN
                     RETURN true;
                 ELSIF attempt.state = state AND replaces_several THEN
                     arguments := changed_arguments;
