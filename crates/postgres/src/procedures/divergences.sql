@@ -79,18 +79,24 @@ BEGIN
 END $$;
 
 -- A stored scope for the present tables. A migration, a dump or a key's move can give its name to another one. If that is missing
--- or has members, the scope can be any table.
+-- or has members, the scope can be any table. A missing column may have been renamed to any other.
 CREATE OR REPLACE FUNCTION muster.resolve_scope(scope jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 DECLARE
     names name[];
 BEGIN
-    IF NOT scope ? 'table_id' OR muster.format_relation((scope ->> 'table_id')::oid) = scope ->> 'table' THEN
-        RETURN scope;
+    IF scope ? 'table_id' AND muster.format_relation((scope ->> 'table_id')::oid) IS DISTINCT FROM scope ->> 'table' THEN
+        names := parse_ident(scope ->> 'table');
+        scope := scope - '{table_id, file_id}'::text[] || coalesce((
+            SELECT jsonb_build_object('table_id', own.oid) FROM pg_class AS own JOIN pg_namespace AS n ON n.oid = relnamespace
+            WHERE (nspname, relname) = (names[1], names[2]) AND muster.is_plain_table(own.oid)), '{}');
     END IF;
-    names := parse_ident(scope ->> 'table');
-    RETURN scope - '{table_id, file_id}'::text[] || coalesce((
-        SELECT jsonb_build_object('table_id', own.oid) FROM pg_class AS own JOIN pg_namespace AS n ON n.oid = relnamespace
-        WHERE (nspname, relname) = (names[1], names[2]) AND muster.is_plain_table(own.oid)), '{}');
+    IF jsonb_typeof(scope -> 'columns') = 'array' AND EXISTS (
+        SELECT FROM jsonb_array_elements_text(scope -> 'columns') AS column_name
+        WHERE NOT EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attname) = ((scope ->> 'table_id')::oid, column_name::name) OFFSET 0))
+    THEN
+        RETURN scope - 'columns';
+    END IF;
+    RETURN scope;
 END $$;
 
 -- The time before which a device that showed the position of `basis` had every commit, in Unix microseconds.

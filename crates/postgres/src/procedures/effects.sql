@@ -143,10 +143,10 @@ DECLARE
     own_subject text := checks #>> '{cursor,subject}';
 BEGIN
     IF result.effect <> '{}' THEN
-        -- One write in 64 expires the device's effects.
+        -- One write in 64 expires the device's effects. A skip stays as a rejection does, because the device may be offline without its verdict.
         IF random() * 64 < 1 THEN
             DELETE FROM muster.write_effects
-            WHERE (subject, device_id) = (own_subject, device) AND recorded_at < now() - interval '8 days';
+            WHERE (subject, device_id) = (own_subject, device) AND recorded_at < now() - interval '8 days' AND NOT effect ? 'skipped_write';
         END IF;
         INSERT INTO muster.write_effects
         VALUES (own_subject, device, (checks #>> '{cursor,stream_id}')::uuid, (checks #> '{cursor,sequence}')::bigint, result.effect)
