@@ -12,7 +12,8 @@ use muster_catalog::{
     find_newly_refused_definitions, find_unsafe_definitions, load_schema, recheck_access,
 };
 use muster_plan::{
-    Catalog, DefinitionId, MutationPlan, Name, QualifiedName, QueryPlan, Statement, quote_literal,
+    Catalog, DefinitionId, MutationPlan, Name, QualifiedName, QueryPlan, RowCount, Statement,
+    quote_literal,
 };
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
@@ -345,7 +346,8 @@ impl DefinitionStates {
                     |plan| (Predicate::from_mutation(plan), ExposedColumns::from_mutation(plan));
                 // The upgrade has given an earlier release's plan the row counts that its SQL gets now.
                 let is_unchanged = |new: &MutationPlan| {
-                    self.rechecked_ids.contains(&old.id) && has_same_sql(old, new)
+                    has_same_sql(old, new)
+                        && (self.rechecked_ids.contains(&old.id) || only_allows_more_rows(old, new))
                 };
                 let new = catalog.find_mutation(&old.name);
                 let new = new.map(|new| describe(if is_unchanged(new) { old } else { new }));
@@ -428,6 +430,14 @@ fn has_same_sql(old: &MutationPlan, new: &MutationPlan) -> bool {
                 && old.listed_keys == new.listed_keys
                 && (old.row_count == new.row_count || !new.is_row_count_declared)
         })
+}
+
+/// Whether the row counts differ, and only where `new` allows several rows in place of one.
+fn only_allows_more_rows(old: &MutationPlan, new: &MutationPlan) -> bool {
+    let counts =
+        old.statements.iter().zip(&new.statements).map(|(old, new)| (old.row_count, new.row_count));
+    let mut changes = counts.filter(|(old, new)| old != new).peekable();
+    changes.peek().is_some() && changes.all(|change| change == (None, Some(RowCount::AtLeastOne)))
 }
 
 fn list_ids(catalog: &Catalog) -> impl Iterator<Item = DefinitionId> {
