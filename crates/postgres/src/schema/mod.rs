@@ -61,6 +61,7 @@ const MIGRATIONS: &[&str] = &[
     include_str!("migrations/25_table_origins.sql"),
     include_str!("migrations/26_mutation_states.sql"),
     include_str!("migrations/27_copies.sql"),
+    include_str!("migrations/28_clock_changes.sql"),
 ];
 /// The versions of releases 0.3.0 and 0.4.0, which take the number of rows in `muster.migrations` for the version. Their
 /// nodes keep running beside the later migrations, which therefore only add to the schema. So an upgrade from either or
@@ -149,7 +150,7 @@ pub(crate) async fn change_schema(
 /// The statements that bring the schema from `version` to the newest. `push_sql` is the result of
 /// [`create_push_upgrade_sql`], or empty if no push will follow.
 pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
-    let mut sql = String::new();
+    let mut sql = if version > 0 { create_lock_sql(version) } else { String::new() };
     for (number, migration) in (1..).zip(MIGRATIONS).skip(version) {
         if version > 0 {
             sql += &create_cleanup_sql(number - 1);
@@ -169,6 +170,35 @@ pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
         );
         format!("{sql}{push_sql}{PUBLICATION_SQL}{OWNERSHIP_SQL}{RECORD_SQL}")
     }
+}
+
+/// Takes at once the locks on existing relations that the migrations after `version` need. Between two later locks, a node's
+/// statement could get the second relation and wait for the first, in every attempt.
+fn create_lock_sql(version: usize) -> String {
+    let forms = [
+        ("ALTER TABLE ", "LOCK %s"),
+        ("DROP TABLE ", "LOCK %s"),
+        ("CREATE INDEX ON ", "LOCK %s IN SHARE MODE"),
+        // `LOCK` would include the view's tables.
+        ("CREATE OR REPLACE VIEW ", "ALTER VIEW %s RESET (check_option)"),
+    ];
+    let mut locks = Vec::new();
+    for statement in MIGRATIONS.iter().skip(version).flat_map(|migration| migration.split(';')) {
+        for (prefix, lock) in forms {
+            let Some((_, rest)) = statement.split_once(&format!("\n{prefix}")) else { continue };
+            let names = rest.split([' ', ',', '\n']).filter(|word| !word.is_empty());
+            let names = names.take_while(|word| word.starts_with("muster."));
+            locks.extend(names.map(|name| format!("('{name}', '{lock}')")));
+        }
+    }
+    if locks.is_empty() {
+        return String::new();
+    }
+    format!(
+        "DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format(form, name), '; '), '')\n\
+         FROM (VALUES {}) AS locks (name, form) WHERE to_regclass(name) IS NOT NULL); END $$;\n",
+        locks.join(", ")
+    )
 }
 
 /// Drops the objects that `MIGRATIONS[index]` introduces. They exist already if `pg_restore --clean`
