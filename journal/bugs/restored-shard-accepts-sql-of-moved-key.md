@@ -1,12 +1,19 @@
-# Open: a restored or copied shard accepts plain SQL writes of another shard's key
+# A restored or copied shard accepted plain SQL writes of another shard's key
 
 **Found by** the model that made its nodes fence the key.
 
-**How it shows.** A program that still writes to that shard succeeds, and nobody reads the row.
+**How it showed.** A program that still wrote to that shard succeeded, and nobody read the row.
 
-**Cause.** The triggers and constraints that refuse a moved key's rows are newer than the backup.
+**Cause.** The triggers and constraints that refuse a moved key's rows are newer than the backup, and a node's role cannot create any.
 
-**Not attempted.** Until a node has asked the other shards, the database equals one whose key never moved. Afterwards the node knows, but its role cannot create a
-trigger. `muster shards assign` could, but the same call ends a move by hand, after which the operator deletes or repairs the old rows in plain SQL.
+**Fix.** `muster restore`, and an assignment or a move to a copy, add one trigger per table. It reads the refused keys from the `muster` schema: those that no
+node has checked since the restore, and `muster.outdated_keys`, which a node's check and `muster.separate_copy` fill. A trigger per key, as in a move,
+would need to know the key beforehand. Refusing only after the node's check would have left the writes that come before it, or while the other shard is down.
 
-**Test.** `restored_shard_accepts_sql_of_moved_key.py` is expected to fail.
+**Limits.** A `DELETE` of outdated rows is allowed, because nothing else removes them. Without `shards.toml` nothing says which rows have a key. A copy that 0.4.0 has
+separated still lists the original's keys, and has no trigger for them.
+
+**Cost.** A restored shard refuses SQL writes until a node of it runs and every other shard has answered. Its tables have a row trigger until the next
+deployment, and a copy's until `muster.outdated_keys` is empty.
+
+**Tests.** `restored_shard_accepts_sql_of_moved_key.py` and `outdated_key_cases.py`.

@@ -29,4 +29,4 @@ def check(cluster, has_trigger):
     require_promise(source.run_sql("SELECT count(*) FROM jobs") == "0", "the former shard accepts the write")
 
 
-run_reproducer(check, known_failure="the former shard accepts the write")
+run_reproducer(check)

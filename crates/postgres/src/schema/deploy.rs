@@ -64,13 +64,16 @@ pub async fn deploy_with_decisions(
     Ok(())
 }
 
-/// Drops the triggers that record deletions for 30 days after a restore, each in a transaction of its own. That of a table which
-/// is in use stays until the next deployment.
+/// Drops the triggers that record deletions for 30 days after a restore, and those that refuse no shard key, each in a transaction
+/// of its own. That of a table which is in use stays until the next deployment.
 async fn drop_expired_triggers(client: &Client) -> Result<(), Error> {
     let sql = "SELECT format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass)
         FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid WHERE tgname IN ('muster_deletion', 'muster_key_change')
         AND pg_has_role(relowner, 'USAGE')
-        AND NOT EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')";
+        AND NOT EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')
+        UNION ALL SELECT format('DROP FUNCTION IF EXISTS %s CASCADE', tgfoid::regprocedure)
+        FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE (tgname, tgparentid) = ('muster_guard_outdated', 0)
+        AND pg_has_role(proowner, 'USAGE') AND NOT EXISTS (TABLE muster.unchecked_keys UNION ALL SELECT shard_key FROM muster.outdated_keys)";
     for row in client.query(sql, &[]).await? {
         let sql =
             format!("SET LOCAL lock_timeout = {}; {}", LOCK_TIMEOUTS_MS[0], row.get::<_, &str>(0));

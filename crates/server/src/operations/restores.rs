@@ -150,6 +150,7 @@ pub async fn declare_restore(
     }
     let skipped_counts = advance_sequences(client, skipped_key_count).await?;
     let unwatched_tables = watch_deletions(client).await?;
+    crate::shards::guard_outdated_keys(client, true).await;
     let transaction = client.transaction().await?;
     // The new time tells the nodes that a revocation which they saw undone is meant.
     let sql = "INSERT INTO muster.revocations SELECT DISTINCT * FROM unnest($1::text[], $2::uuid[])

@@ -7,7 +7,7 @@ use muster_postgres::{Client, connect};
 use tokio_postgres::error::SqlState;
 
 use super::copies::{adopt_orphaned_streams, disown_shared_history, require_distinct_shards};
-use super::moves::release_moved_key;
+use super::moves::{guard_outdated_keys, release_moved_key};
 use super::{EPOCHS_SQL, FENCE_PREFIX, GENERATION_SQL, Shards};
 use crate::ServerError;
 use crate::attachments::copy_named_files;
@@ -187,6 +187,19 @@ pub async fn fence_shard_key(urls: &[String], key: &str) -> Result<(), ServerErr
         has_key |= mark_fenced(&client, key).await?;
         let sql = "UPDATE muster.shard_devices SET is_owned = false WHERE shard_key = $1";
         client.execute(sql, &[&key]).await?;
+        // A shard that is not upgraded yet has no such table.
+        if client
+            .query_opt("SELECT WHERE to_regclass('muster.outdated_keys') IS NULL", &[])
+            .await?
+            .is_none()
+        {
+            client
+                .execute(
+                    "UPDATE muster.outdated_keys SET is_refused = false WHERE shard_key = $1",
+                    &[&key],
+                )
+                .await?;
+        }
         client.batch_execute("COMMIT").await?;
     }
     if !has_key {
@@ -277,7 +290,8 @@ pub(super) async fn insert_key(
     generation_max: i64,
 ) -> Result<i64, ServerError> {
     // The clock keeps the generation above those that a restore of the last shard has lost.
-    let sql = "INSERT INTO muster.shard_keys
+    let sql = "WITH outdated AS (DELETE FROM muster.outdated_keys WHERE shard_key = $1)
+        INSERT INTO muster.shard_keys
         VALUES ($1, false, greatest($2::bigint + 1, muster.get_microseconds(now())),
                 (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores), $2 > 0)
         ON CONFLICT (shard_key) DO UPDATE
@@ -324,10 +338,13 @@ pub async fn assign_shard_key(
             .execute("UPDATE muster.shard_keys SET is_fenced = false WHERE shard_key = $1", &[&key])
             .await?;
         finish_assignment(urls, &clients, key, shard_index, generation_max).await?;
-        return insert_key(target, key, generation_max).await.map(drop);
+        insert_key(target, key, generation_max).await?;
+    } else {
+        let generation = insert_key(target, key, generation_max).await?;
+        finish_assignment(urls, &clients, key, shard_index, generation).await?;
     }
-    let generation = insert_key(target, key, generation_max).await?;
-    finish_assignment(urls, &clients, key, shard_index, generation).await
+    guard_outdated_keys(target, false).await;
+    Ok(())
 }
 
 /// Moves the remaining devices of `key` to the shard that serves it, and removes the key from the others.
@@ -358,7 +375,8 @@ pub(super) async fn finish_assignment(
         takeovers.try_for_each(async |_| Ok(())).await?;
         // A session may have opened after the first fence was streamed, and before it was visible.
         let sql = format!(
-            "WITH deletion AS (DELETE FROM muster.shard_keys WHERE shard_key = $2 RETURNING 1)
+            "WITH deletion AS (DELETE FROM muster.shard_keys WHERE shard_key = $2 RETURNING 1),
+             outdated AS (UPDATE muster.outdated_keys SET is_refused = true WHERE shard_key = $2)
              {FENCE_SQL} FROM deletion"
         );
         source.execute(&sql, &[&FENCE_PREFIX, &key]).await?;

@@ -388,6 +388,15 @@ impl Layout {
         }
     }
 
+    /// The type of the column in which the rows of `table` find their key.
+    pub fn get_key_type<'a>(&'a self, table: &'a Table) -> Result<&'a str, ServerError> {
+        match (&table.key_path, self.find_parent(table)) {
+            (Some(KeyPath::Column(name)), _) => Ok(&table.find_column(name)?.type_name),
+            (_, Some(parent)) => self.get_key_type(parent),
+            _ => Err(create_layout_error(format!("{} reaches no key", table.name))),
+        }
+    }
+
     /// Whether the row `alias` has the key. It is NULL if the row reaches none.
     pub fn format_membership(&self, table: &Table, alias: &str) -> String {
         format!("({} = {})", self.format_shard_key(table, alias), self.key_literal)

@@ -23,6 +23,7 @@ use uuid::Uuid;
 
 pub use self::keys::{ShardKey, assign_shard_key, fence_shard_key, list_shard_keys};
 pub use self::layout::{LAYOUT_FILE, create_layout_sql};
+pub(crate) use self::moves::guard_outdated_keys;
 pub use self::moves::{MoveOptions, cancel_key_move, move_shard_key, purge_shard_key};
 use self::takeovers::TakeoverQueue;
 use crate::ServerError;

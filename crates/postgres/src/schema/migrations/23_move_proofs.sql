@@ -80,6 +80,43 @@ BEGIN
     END IF;
 END $$;
 
+-- The keys whose rows a restore or a copy has left here, while another shard has them. A fence suspends the refusal
+-- of their writes until the next assignment, so that an operator can copy rows.
+CREATE TABLE muster.outdated_keys (
+    shard_key  text COLLATE "C" PRIMARY KEY,
+    is_refused boolean NOT NULL DEFAULT true
+);
+
+-- The keys that this shard has listed since a restore, and that another shard may have.
+CREATE VIEW muster.unchecked_keys AS
+SELECT shard_key FROM muster.shard_keys
+WHERE NOT is_fenced AND checked_restore_us IS DISTINCT FROM (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores);
+
+-- The operator may delete outdated rows.
+CREATE FUNCTION muster.list_refused_keys(is_deletion boolean) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN ARRAY(
+        SELECT shard_key FROM (TABLE muster.unchecked_keys UNION ALL SELECT shard_key FROM muster.outdated_keys WHERE is_refused AND NOT is_deletion) AS keys
+        WHERE NOT muster.is_moving_key(shard_key));
+END $$;
+
+-- A trigger calls it while a changed row has one of `refused_keys`. It waits 2 s in all for a running node's check.
+CREATE FUNCTION muster.wait_for_key_check(refused_keys text[], attempt integer) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT EXISTS (TABLE muster.unchecked_keys) THEN
+        -- The check may have ended since the trigger read the keys.
+        IF refused_keys <@ muster.list_refused_keys(false) THEN
+            RAISE object_in_use USING CONSTRAINT = 'muster_moved_key', MESSAGE = 'another shard has the shard key of the row',
+                HINT = 'Write to the shard that has the key in muster.shard_keys, with is_fenced = false.';
+        END IF;
+        RETURN;
+    ELSIF attempt > 40 OR NOT EXISTS (TABLE muster.live_nodes) THEN
+        RAISE object_in_use USING CONSTRAINT = 'muster_wait', MESSAGE = 'this shard is restored, and another may have the shard key of the row',
+            HINT = 'Start a node of this shard, which asks the others, or run muster shards assign.';
+    END IF;
+    PERFORM pg_sleep(0.05);
+END $$;
+
 -- A node has asked every other shard about the key `key` of `key_generation`, after the restore at `restored_at_us`.
 CREATE FUNCTION muster.record_key_check(key text, key_generation bigint, restored_at_us bigint, is_outdated boolean)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -87,6 +124,9 @@ BEGIN
     PERFORM muster.check_node_role();
     UPDATE muster.shard_keys SET checked_restore_us = restored_at_us, is_fenced = is_fenced OR is_outdated
     WHERE (shard_key, generation) = (key, key_generation);
+    IF FOUND AND is_outdated THEN
+        INSERT INTO muster.outdated_keys VALUES (key) ON CONFLICT (shard_key) DO UPDATE SET is_refused = true;
+    END IF;
 END $$;
 
 -- The roles of existing nodes keep working.
@@ -98,6 +138,6 @@ BEGIN
         SELECT grantee::regrole FROM pg_class, aclexplode(relacl)
         WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT' AND grantee NOT IN (0, relowner)
     LOOP
-        EXECUTE format('GRANT SELECT ON muster.source_epochs TO %s', node_role);
+        EXECUTE format('GRANT SELECT ON muster.source_epochs, muster.outdated_keys, muster.unchecked_keys TO %s', node_role);
     END LOOP;
 END $$;

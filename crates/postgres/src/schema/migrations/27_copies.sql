@@ -31,7 +31,7 @@ CREATE FUNCTION muster.list_copy_rules() RETURNS TABLE (table_name name, rule te
         ('device', '{write_streams, rejections, write_effects, claim_sets, possible_skips, unseen_rows, rejected_scopes,
                      divergence_summaries, inherited_streams}'),
         -- The functions below change them.
-        ('update', '{database_ids, epochs, clock_marks, shard_devices, stream_origins, key_moves, key_copies}')
+        ('update', '{database_ids, epochs, clock_marks, shard_devices, stream_origins, key_moves, key_copies, outdated_keys}')
     ) AS rules (rule, names) ON relname = ANY (names)
     WHERE relnamespace = 'muster'::regnamespace AND relkind = 'r'
 $$;
@@ -118,6 +118,7 @@ BEGIN
     END IF;
     PERFORM muster.accept_load();
     PERFORM muster.disown_history(original_id, NULL);
+    INSERT INTO muster.outdated_keys SELECT shard_key, NOT is_fenced FROM muster.shard_keys ON CONFLICT DO NOTHING;
     FOR emptied_name IN SELECT table_name FROM muster.list_copy_rules() WHERE rule = 'empty' LOOP
         EXECUTE format('DELETE FROM muster.%I', emptied_name);
     END LOOP;

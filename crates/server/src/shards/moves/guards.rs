@@ -1,11 +1,17 @@
-//! Refuses a key's rows on a shard that does not list the key: the target before the switch, and the source after `purge`.
+//! Refuses a key's rows on a shard that does not have the key: the target before the switch, the source after `purge`, a copy of
+//! a shard, and one that is restored to a time before a move.
+
+use std::time::Duration;
 
 use muster_postgres::Client;
 
-use super::Progress;
 use super::triggers::{Trigger, change_table, drop_triggers};
+use super::{Progress, SESSION_SQL};
 use crate::ServerError;
 use crate::shards::layout::{KeyPath, Layout, Table};
+
+/// A restored database can have a prepared transaction that locks a table.
+const GUARD_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn hash_key(key: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(key.as_bytes())
@@ -24,9 +30,8 @@ fn format_function_prefix(key: &str) -> String {
     format!("guard_key_{:016x}_", hash_key(key))
 }
 
-/// The guard of a purged key outlives the names in its text. Once one is gone, it must not fail the writes of other keys.
-const RENAME_HANDLER: &str =
-    "EXCEPTION WHEN undefined_column OR undefined_table OR invalid_schema_name THEN NULL;";
+/// The guard of a purged key outlives the names and types in its text. Once one is gone, it must not fail the writes of other keys.
+const RENAME_HANDLER: &str = "EXCEPTION WHEN undefined_column OR undefined_table OR invalid_schema_name OR undefined_function OR undefined_object OR data_exception THEN RETURN NULL;";
 
 /// `handler` is the exception clause of the test of a row's key, and can be empty.
 async fn create_triggers(
@@ -97,6 +102,54 @@ pub(super) async fn guard_purged_key(
     create_triggers(client, layout, (key, RENAME_HANDLER), is_guarded, progress).await?;
     let kept_tables = Vec::from_iter(layout.tables.iter().filter(|table| is_guarded(table)));
     drop_triggers(client, &format_function_prefix(key), &kept_tables, progress).await
+}
+
+/// Makes the tables refuse the rows of `muster.list_refused_keys`, if there is such a key, or if one may follow because `is_restored`.
+/// A deployment drops the triggers once there is none. It changes the session's settings, and only warns of a failure.
+pub(crate) async fn guard_outdated_keys(client: &Client, is_restored: bool) {
+    let result =
+        tokio::time::timeout(GUARD_TIMEOUT, create_outdated_key_triggers(client, is_restored))
+            .await;
+    if let Err(error) = result.unwrap_or(Err(ServerError::DatabaseTimeout(GUARD_TIMEOUT))) {
+        tracing::warn!(%error, "cannot create the triggers that refuse SQL writes of another shard's keys");
+    }
+}
+
+async fn create_outdated_key_triggers(
+    client: &Client,
+    is_restored: bool,
+) -> Result<(), ServerError> {
+    let sql = "SELECT content FROM muster.shard_layouts WHERE EXISTS (TABLE muster.outdated_keys) OR $1 AND EXISTS (TABLE muster.shard_keys)";
+    let Some(row) = client.query_opt(sql, &[&is_restored]).await? else { return Ok(()) };
+    client.batch_execute(SESSION_SQL).await?;
+    let mut layout = Layout::load(client, row.get(0), "", false).await?;
+    for table in Vec::from_iter(layout.iter_moved_tables().cloned()) {
+        layout.key_literal = format!("ANY (muster_keys::{}[])", layout.get_key_type(&table)?);
+        // What fails here, such as a policy, would fail every write in a trigger.
+        let sql = format!(
+            "SELECT {} FROM {} AS own LIMIT 0",
+            layout.format_shard_key(&table, "own"),
+            table.format_relation()
+        );
+        client.batch_execute(&sql).await?;
+        let [was_member, is_member] = layout.format_trigger_memberships(&table);
+        let statements = format!(
+            "DECLARE muster_keys text[]; muster_attempt integer := 0;
+             BEGIN LOOP
+                muster_keys := muster.list_refused_keys(TG_OP = 'DELETE');
+                EXIT WHEN muster_keys = '{{}}';
+                BEGIN EXIT WHEN ({was_member} OR {is_member}) IS NOT TRUE; {RENAME_HANDLER} END;
+                muster_attempt := muster_attempt + 1;
+                PERFORM muster.wait_for_key_check(muster_keys, muster_attempt);
+             END LOOP; END;"
+        );
+        let (name, function_prefix) =
+            ("muster_guard_outdated".to_owned(), format!("guard_key_{:016x}_", 0));
+        Trigger { name, function_prefix, statements }
+            .create(client, &layout, &table, &|_, _| {})
+            .await?;
+    }
+    Ok(())
 }
 
 pub(super) async fn has_guards(client: &Client, key: &str) -> Result<bool, ServerError> {

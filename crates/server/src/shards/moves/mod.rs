@@ -19,6 +19,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Json;
 use uuid::Uuid;
 
+pub(crate) use self::guards::guard_outdated_keys;
 pub use self::purge::purge_shard_key;
 use self::rows::{Copier, CopyPosition};
 use super::copies::require_distinct_shards;
@@ -378,6 +379,7 @@ async fn copy_and_switch(
     let source = &clients[key_move.source_index];
     let [layout, target_layout] = load_layouts(source, target, &key_move.layout, key).await?;
     prepare_target(clients, target, key).await?;
+    guard_outdated_keys(target, false).await;
     capture::create_triggers(source, &layout, key_move.id, progress).await?;
     let position = open_copy(target, &target_layout, key_move, key, progress).await?;
     let trigger_names =
