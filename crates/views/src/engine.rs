@@ -22,7 +22,7 @@ use crate::progress::StreamProgress;
 use crate::registry::Failure;
 use crate::session::EngineSession;
 use crate::sets::Sets;
-use crate::verdicts::{VerdictPlans, Verdicts};
+use crate::verdicts::{VerdictContext, Verdicts};
 use crate::{EncodedFetch, EngineOptions, FetchEncoder, ProgressCallback};
 
 /// How often the engine looks for statements that no device waits for.
@@ -62,7 +62,7 @@ pub struct Statistics {
 pub struct Engine {
     pub(crate) options: EngineOptions,
     pub(crate) maintainer: Maintainer,
-    verdict_plans: VerdictPlans,
+    verdict_context: VerdictContext,
     pub(crate) sessions: HashMap<SessionId, EngineSession>,
     /// Sessions with the barrier that their first checkpoint follows, in barrier order.
     opening_sessions: VecDeque<(u64, SessionId)>,
@@ -75,12 +75,15 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(options: EngineOptions) -> Self {
-        let verdict_plans = VerdictPlans::new();
+        let verdict_context = VerdictContext::new(options.verdict_row_count_max);
         Self {
-            maintainer: Maintainer::new(options.clone(), verdict_plans.streams.clone()),
+            maintainer: Maintainer::new(
+                options.clone(),
+                verdict_context.plans.short_streams.clone(),
+            ),
             activity: Activity::new(options.activity_counter.clone()),
             options,
-            verdict_plans,
+            verdict_context,
             sessions: HashMap::default(),
             opening_sessions: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -157,8 +160,9 @@ impl Engine {
         known_epoch: Option<u64>,
     ) {
         self.maintainer.registry.owners.insert(session, subject.into());
-        let mut verdicts = Verdicts::new(subject, device_id, streams, known_epoch);
-        verdicts.subscribe(session, &self.verdict_plans, &mut self.maintainer.registry);
+        let mut verdicts =
+            Verdicts::new(subject, device_id, streams, known_epoch, &self.verdict_context);
+        verdicts.subscribe(session, &mut self.verdict_context, &mut self.maintainer.registry);
         let barrier = self.maintainer.barriers.request();
         self.opening_sessions.push_back((barrier, session));
         self.sessions.insert(session, EngineSession::new(session, verdicts, barrier));
@@ -372,8 +376,15 @@ impl Engine {
     fn report_failure(&mut self, session: SessionId, failure: &Failure) {
         let Some(state) = self.sessions.get_mut(&session) else { return };
         if state.verdicts.has_view(failure.id) {
-            state.verdicts.subscribe(session, &self.verdict_plans, &mut self.maintainer.registry);
-            self.maintainer.delay_fetches();
+            match failure.error {
+                ViewError::TooManyRows(_) => state.verdicts.mark_as_long(&mut self.verdict_context),
+                _ => self.maintainer.delay_fetches(),
+            }
+            state.verdicts.subscribe(
+                session,
+                &mut self.verdict_context,
+                &mut self.maintainer.registry,
+            );
         }
         for id in state.remove_view(failure.id) {
             if matches!(failure.error, ViewError::Large) {
@@ -428,6 +439,8 @@ impl Engine {
             return;
         }
         let progress = StreamProgress { position, time: barriers.released_time };
+        state.verdicts.set_epoch(position.epoch);
+        state.verdicts.subscribe(session, &mut self.verdict_context, registry);
         let (checkpoint, deadline) =
             state.poll_checkpoint(progress, now, &mut self.activity, &self.options, registry);
         let confirmation = state.poll_confirmation(progress, now, checkpoint.is_some(), registry);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use muster_protocol::Position;
 use muster_stream::{FetchRequest, FetchResult, StreamEvent};
 
-use crate::verdicts::VerdictPlans;
+use crate::verdict_plans::VerdictPlans;
 
 /// What an event occupies beside its changes.
 const EVENT_OVERHEAD_BYTES: usize = 128;
@@ -126,7 +126,7 @@ impl Fanout {
     pub fn create_snapshot_request(&self) -> Option<FetchRequest> {
         (!self.invisible.is_empty()).then(|| FetchRequest {
             id: 0,
-            plan: VerdictPlans::new().streams,
+            plan: VerdictPlans::new().short_streams,
             source: 0,
             lookup_columns: Vec::new(),
             order: Vec::new(),

@@ -35,6 +35,7 @@ mod set_state;
 mod sets;
 mod slice;
 mod subscription;
+mod verdict_plans;
 mod verdicts;
 mod version;
 mod version_store;

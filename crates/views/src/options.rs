@@ -22,6 +22,8 @@ pub struct EngineOptions {
     /// A view that is not a large set fails if its rows take more memory, because a device would
     /// get them in one checkpoint and hold them in memory too.
     pub view_byte_count_max: usize,
+    /// Of a device with more streams or rejections, a session holds only those that the device can lack.
+    pub verdict_row_count_max: usize,
     /// The connections for fetches.
     pub fetch_count_max: usize,
     /// The pending slices that admission allows before it has measured any throughput.
@@ -89,6 +91,7 @@ impl Default for EngineOptions {
             memory_bytes_max: 4 << 30,
             view_row_count_max: 2_000_000,
             view_byte_count_max: 64 << 20,
+            verdict_row_count_max: 1000,
             fetch_count_max: 8,
             admitted_slice_count_min: 2048,
             buffered_byte_count_max: 64 << 20,

@@ -63,9 +63,15 @@ pub(crate) struct SourceAccess {
 }
 
 impl Program {
-    /// A device's verdicts have no such limit, because no user could narrow that query.
+    /// No user could narrow the query of a device's verdicts, so its session does that.
     pub fn get_row_count_max(&self, options: &EngineOptions) -> usize {
-        if self.is_verdict { i32::MAX as usize } else { options.view_row_count_max }
+        match self.is_verdict {
+            true if crate::verdict_plans::has_row_limit(&self.plan) => {
+                options.verdict_row_count_max
+            }
+            true => i32::MAX as usize,
+            false => options.view_row_count_max,
+        }
     }
 
     pub fn new(
@@ -110,7 +116,7 @@ impl Program {
                     _ => matches!(expr, Expr::Exists(_)),
                 })
             });
-        let is_verdict = crate::ids::is_verdict_plan(&plan);
+        let is_verdict = crate::verdict_plans::is_verdict_plan(&plan);
         let requested_sets = large_sets.filter(|_| plan.is_clock_list());
         let large_sets = large_sets.filter(|_| {
             sources.len() == 1

@@ -269,6 +269,12 @@ impl Registry {
         self.retain_view(id, retention);
     }
 
+    pub fn remove_if_unsubscribed(&mut self, id: ViewId) {
+        if self.get_subscribers(id).is_empty() {
+            self.remove_view(id);
+        }
+    }
+
     /// Hydrates a view that has no subscriber yet, unless that would evict a more useful one.
     pub fn prefetch_view(&mut self, name: &ViewName) {
         let has_room = self.memory_bytes < self.memory_bytes_max / 10 * 9

@@ -5,128 +5,53 @@
 
 use std::sync::Arc;
 
-use muster_plan::{
-    Collation, Column, ColumnRef, CompareOperator, Comparison, DefinitionId, Expr, Field, Output,
-    Parameter, QualifiedName, QueryPlan, SortKey, Source, Table, Type, Value, decode_row,
-};
+use foldhash::HashSet;
+use muster_plan::{QueryPlan, Value, decode_row};
 use muster_protocol::{Checkpoint, DeviceId, Position, Receipt, Rejection, StreamId, StreamState};
 
-use crate::ids::{REJECTIONS_PLAN_ID, STREAMS_PLAN_ID, SessionId, ViewId};
+use crate::ids::{SessionId, ViewId};
 use crate::registry::Registry;
 use crate::retention::Retention;
 use crate::scheduler::Priority;
+use crate::verdict_plans::VerdictPlans;
 use crate::version::Version;
 
-pub(crate) struct VerdictPlans {
-    pub streams: Arc<QueryPlan>,
-    rejections: Arc<QueryPlan>,
+/// What the sessions of one engine share.
+pub(crate) struct VerdictContext {
+    pub plans: VerdictPlans,
+    row_count_max: usize,
+    /// The devices whose verdicts were long. It saves their next sessions a fetch that fails.
+    long_device_ids: HashSet<DeviceId>,
 }
 
-impl VerdictPlans {
-    pub fn new() -> Self {
-        let text_columns = [("code", Type::Text(None)), ("reason", Type::Text(None))];
-        let decisions_column = [("decisions", Type::Array(Type::Int8.into()))];
-        Self {
-            streams: create_plan(STREAMS_PLAN_ID, "write_streams", 1, &decisions_column),
-            rejections: create_plan(REJECTIONS_PLAN_ID, "rejections", 2, &text_columns),
-        }
+impl VerdictContext {
+    const DEVICE_COUNT_MAX: usize = 100_000;
+
+    pub fn new(row_count_max: usize) -> Self {
+        Self { plans: VerdictPlans::new(), row_count_max, long_device_ids: HashSet::default() }
     }
 }
 
-/// `SELECT stream_id, sequence, extra_columns FROM muster.TABLE WHERE subject = $1 AND device_id = $2`,
-/// keyed and ordered by its first `key_field_count` fields.
-fn create_plan(
-    id: [u8; 8],
-    table_name: &str,
-    key_field_count: usize,
-    extra_columns: &[(&str, Type)],
-) -> Arc<QueryPlan> {
-    let common_columns = [
-        ("subject", Type::Text(None)),
-        ("device_id", Type::Uuid),
-        ("stream_id", Type::Uuid),
-        ("sequence", Type::Int8),
-    ];
-    let columns: Vec<Column> = (common_columns.iter().chain(extra_columns))
-        .map(|(name, value_type)| Column {
-            name: (*name).into(),
-            value_type: value_type.clone(),
-            is_nullable: *name == "decisions",
-        })
-        .collect();
-    let read_column = |column| Expr::Column(ColumnRef { source: 0, column });
-    let (parameters, filter) = (columns.iter().take(2).enumerate())
-        .map(|(index, Column { name, value_type, .. })| {
-            let comparison = Comparison {
-                operator: CompareOperator::Equal,
-                operand_type: value_type.clone(),
-                collation: Collation::C,
-            };
-            let (left, right) = (read_column(index).into(), Expr::Parameter(index).into());
-            (
-                Parameter {
-                    name: name.clone(),
-                    value_type: value_type.clone(),
-                    is_claim: true,
-                    has_literal_dots: false,
-                    device_value: None,
-                },
-                Expr::Compare { comparison, left, right },
-            )
-        })
-        .unzip();
-    let fields: Vec<Field> = (columns.iter().enumerate().skip(2))
-        .map(|(index, column)| Field {
-            name: column.name.clone(),
-            expr: read_column(index),
-            value_type: column.value_type.clone(),
-            is_nullable: column.is_nullable,
-        })
-        .collect();
-    let order = (fields.iter().take(key_field_count).enumerate())
-        .map(|(index, field)| SortKey {
-            index,
-            value_type: field.value_type.clone(),
-            collation: Collation::C,
-            is_descending: false,
-            nulls_first: false,
-        })
-        .collect();
-    let table = Table {
-        name: QualifiedName::new("muster", table_name),
-        columns,
-        key: (0..2 + key_field_count).collect(),
-    };
-    Arc::new(QueryPlan {
-        id: DefinitionId(id),
-        name: table_name.into(),
-        parameters,
-        sources: vec![Source {
-            table,
-            link: None,
-            filter,
-            residual: Vec::new(),
-            non_null_columns: Vec::new(),
-        }],
-        key_fields: (0..key_field_count).collect(),
-        output: Output::Rows { column_count: fields.len() },
-        fields,
-        order,
-        limit: None,
-        parent: None,
-        hashing: None,
-        generated_columns: Vec::new(),
-        reexecution: None,
-        derived_orders: Vec::new(),
-        spare_count: None,
-    })
+/// The rows that a session's views hold.
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    /// All rows of a device with short verdicts.
+    Short,
+    /// The session's streams, and every rejection of the device.
+    EveryRejection,
+    /// The session's streams, and their rejections after this sequence of the stream with this index.
+    After(usize, u64),
 }
 
 /// What one session has told its device about its mutations.
 pub(crate) struct Verdicts {
-    parameters: Arc<[Value]>,
+    subject: Value,
+    device_id: DeviceId,
     /// `decided_sequence` is the sequence of the last checkpoint.
     streams: Vec<StreamState>,
+    scope: Scope,
+    /// Whether a view has had more rows than short verdicts do.
+    is_long: bool,
     stream_view: ViewId,
     rejection_view: ViewId,
     /// The stream view's version that was read last, and its sequence of each of `streams`.
@@ -142,10 +67,14 @@ impl Verdicts {
         device_id: DeviceId,
         streams: Vec<StreamState>,
         epoch: Option<u64>,
+        context: &VerdictContext,
     ) -> Self {
         Self {
-            parameters: [Value::Text(subject.into()), Value::Uuid(device_id.0)].into(),
+            subject: Value::Text(subject.into()),
+            device_id,
             streams,
+            scope: Scope::Short,
+            is_long: context.long_device_ids.contains(&device_id),
             stream_view: ViewId::default(),
             rejection_view: ViewId::default(),
             sequences: None,
@@ -154,16 +83,90 @@ impl Verdicts {
         }
     }
 
-    /// Subscribes to each of the two views that does not exist, at first or after a failure.
-    pub fn subscribe(&mut self, session: SessionId, plans: &VerdictPlans, registry: &mut Registry) {
+    /// A view of short verdicts has exceeded its rows.
+    pub fn mark_as_long(&mut self, context: &mut VerdictContext) {
+        if context.long_device_ids.len() >= VerdictContext::DEVICE_COUNT_MAX {
+            context.long_device_ids.clear();
+        }
+        context.long_device_ids.insert(self.device_id);
+        self.is_long = true;
+    }
+
+    /// Earlier streams than the first with a backlog get no further verdict. The sequence is rounded down,
+    /// so that the view lasts for many writes and is found again by the next connection.
+    fn choose_scope(&self, row_count_max: usize) -> Scope {
+        if !self.is_long {
+            return Scope::Short;
+        } else if self.needs_every_rejection {
+            return Scope::EveryRejection;
+        }
+        let index = self.streams.iter().position(StreamState::has_backlog);
+        let index = index.unwrap_or(self.streams.len().saturating_sub(1));
+        let sequence = self.streams.get(index).map_or(0, |stream| stream.decided_sequence);
+        Scope::After(index, sequence - sequence % row_count_max.max(1) as u64)
+    }
+
+    /// Subscribes to each of the two views that the session lacks: at first, after a failure, and when it
+    /// needs other rows. Call it between [`Self::set_epoch`] and [`Self::refresh`].
+    pub fn subscribe(
+        &mut self,
+        session: SessionId,
+        context: &mut VerdictContext,
+        registry: &mut Registry,
+    ) {
+        let views = [self.stream_view, self.rejection_view];
+        let row_counts = views.map(|id| {
+            Some(
+                registry
+                    .get_view(id)?
+                    .versions
+                    .get_latest()
+                    .map_or(0, |version| version.entries.len()),
+            )
+        });
+        if !self.is_long && row_counts.iter().any(|count| *count > Some(context.row_count_max)) {
+            self.mark_as_long(context);
+        }
+        let scope = self.choose_scope(context.row_count_max);
+        if std::mem::replace(&mut self.scope, scope) == scope && !row_counts.contains(&None) {
+            return;
+        }
         let subscriber = (session, self.get_priority());
-        let views = [
-            (&mut self.stream_view, &plans.streams),
-            (&mut self.rejection_view, &plans.rejections),
-        ];
-        for (view, plan) in views {
-            if registry.get_view(*view).is_none() {
-                *view = registry.subscribe(subscriber, plan, self.parameters.clone(), false);
+        [self.stream_view, self.rejection_view] =
+            self.list_views(&context.plans).map(|(plan, values)| {
+                let parameters =
+                    [self.subject.clone(), Value::Uuid(self.device_id.0)].into_iter().chain(values);
+                registry.subscribe(subscriber, plan, parameters.collect(), false)
+            });
+        for id in views {
+            registry.unsubscribe(session, id, Retention::Unsubscribed);
+            registry.remove_if_unsubscribed(id);
+        }
+    }
+
+    /// The plans of the streams and the rejections, each with the values after the device's id.
+    fn list_views<'a>(&self, plans: &'a VerdictPlans) -> [(&'a Arc<QueryPlan>, Vec<Value>); 2] {
+        let list_ids = |first_index: usize| {
+            Value::Array(
+                self.streams[first_index..]
+                    .iter()
+                    .map(|stream| Value::Uuid(stream.stream_id.0))
+                    .collect(),
+            )
+        };
+        match self.scope {
+            Scope::Short => {
+                [(&plans.short_streams, Vec::new()), (&plans.short_rejections, Vec::new())]
+            }
+            Scope::EveryRejection => {
+                [(&plans.listed_streams, vec![list_ids(0)]), (&plans.all_rejections, Vec::new())]
+            }
+            Scope::After(index, sequence) => {
+                let first_id =
+                    self.streams.get(index).map(|stream| stream.stream_id).unwrap_or_default();
+                let sequence = Value::Int(sequence.try_into().unwrap_or(i64::MAX));
+                let values = vec![list_ids(index), Value::Uuid(first_id.0), sequence];
+                [(&plans.listed_streams, vec![list_ids(0)]), (&plans.later_rejections, values)]
             }
         }
     }
@@ -237,6 +240,7 @@ impl Verdicts {
         time_ms: u64,
         rejection_version: &Version,
     ) -> Checkpoint {
+        debug_assert!(!self.needs_every_rejection || !matches!(self.scope, Scope::After(..)));
         let sequences = self.get_sequences();
         let (mut rejections, mut receipts) = (Vec::new(), Vec::new());
         let has_every_rejection = self.needs_every_rejection;

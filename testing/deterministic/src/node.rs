@@ -67,6 +67,10 @@ impl World {
             fetch_count_max: choose(1, defaults.fetch_count_max),
             buffered_byte_count_max: choose(3 << 10, defaults.buffered_byte_count_max),
             unacknowledged_count_max: choose(1, defaults.unacknowledged_count_max),
+            verdict_row_count_max: self
+                .options
+                .verdict_row_count_max
+                .unwrap_or(defaults.verdict_row_count_max),
             large_sets: self.profile.large_sets,
             #[cfg(feature = "test-faults")]
             faults: self.options.engine_faults,

@@ -40,6 +40,8 @@ pub struct Options {
     pub has_transactions: bool,
     /// A node gets some commits as summaries of their rows, as if they were too large to buffer.
     pub has_bulk_changes: bool,
+    /// A node holds all of a device's streams and rejections only up to this count.
+    pub verdict_row_count_max: Option<usize>,
     /// Deliberate bugs, to show that the checks detect them.
     pub device_faults: muster_device::Faults,
     #[cfg(feature = "test-faults")]

@@ -238,7 +238,6 @@ impl EngineSession {
             return (None, None);
         }
         let Some(rejection_version) = self.verdicts.refresh(registry) else { return (None, None) };
-        self.verdicts.set_epoch(position.epoch);
         self.raise_required_positions(position);
         #[cfg(feature = "test-faults")]
         if options.faults.send_unready_view_as_empty

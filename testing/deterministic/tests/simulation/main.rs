@@ -53,6 +53,16 @@ fn promises_hold_when_commits_arrive_as_summaries() {
 }
 
 #[test]
+fn promises_hold_when_nodes_hold_only_the_verdicts_that_devices_can_lack() {
+    for seed in 0..100 {
+        let verdict_row_count_max = Some(1 + seed as usize % 3);
+        let violations =
+            run_history(seed, Options { verdict_row_count_max, ..Options::default() }).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
+}
+
+#[test]
 fn seed_determines_every_frame() {
     for seed in 0..60 {
         let [first, second] = [(); 2].map(|()| run_history(seed, Options::default()).fingerprint);
