@@ -186,7 +186,9 @@ impl<'a> Registry<'a> {
             let client = database.connect().await?;
             // Before the first deployment of this version, the load reads the schema.
             client.batch_execute(muster_postgres::LOCK_TIMEOUT_SQL).await?;
-            let mut states = DefinitionStates::load_recorded(&client).await?;
+            let served = catalogs.iter().filter(|catalog| !retired_ids.contains(&catalog.id));
+            let served = Vec::from_iter(served.map(|catalog| &**catalog));
+            let mut states = DefinitionStates::load_for_node(&client, &served).await?;
             for (&id, reason) in &states.suspensions {
                 let id = format_definition_id(id);
                 tracing::error!(id, reason, "a definition is suspended; run muster deploy");

@@ -27,7 +27,7 @@ use self::labels::LabelRequirement;
 use self::plans::DeviceColumns;
 use self::policies::Declarations;
 use crate::error::Error;
-use crate::schema::{TableFacts, TypeDescription, check_source, load_catalogs};
+use crate::schema::{CatalogCache, TableFacts, TypeDescription, check_source};
 
 /// The catalogs, and a text that changes with every deployment, retirement, table's state and enum.
 const VERSION_SQL: &str = "
@@ -44,6 +44,7 @@ pub(crate) struct Deployments {
     pub adaptations: watch::Sender<Arc<Adaptations>>,
     /// The start of the last complete maintenance round, in Unix microseconds of the database's clock.
     pub read_at_us: AtomicI64,
+    cache: tokio::sync::Mutex<CatalogCache>,
 }
 
 impl Deployments {
@@ -54,7 +55,7 @@ impl Deployments {
         let mut catalogs = self.catalogs.borrow().clone();
         let is_current = catalogs.iter().map(|catalog| &catalog.id.0[..]).eq(deployed_ids);
         if !is_current {
-            catalogs = load_catalogs(client).await?;
+            catalogs = self.cache.lock().await.load_catalogs(client).await?;
             let references = ReferenceCatalogs::load(client, &catalogs).await?;
             references.mark_literal_claims(&mut catalogs);
         }

@@ -41,7 +41,7 @@ async fn find_captures(
     client: &Client,
     schema: &Schema,
 ) -> Result<BTreeMap<DefinitionId, String>, Error> {
-    let catalogs = super::deploy::load_stored_catalogs(client).await?;
+    let catalogs = super::load_stored_catalogs(client).await?;
     let plans = catalogs.iter().flat_map(|catalog| &catalog.mutations).map(|plan| (plan.id, plan));
     let mut captures = BTreeMap::new();
     for (id, plan) in BTreeMap::from_iter(plans) {

@@ -18,6 +18,7 @@ use muster_plan::{
 use tokio_postgres::Client;
 use tokio_postgres::types::Json;
 
+use super::catalog_cache::{SharedPlans, parse_catalog};
 use super::load_captures;
 use crate::error::Error;
 
@@ -82,7 +83,7 @@ pub struct OutdatedDefinition {
 impl DefinitionStates {
     /// Also reads a `muster` schema that is missing or not migrated yet.
     pub async fn load(client: &Client) -> Result<Self, Error> {
-        Self::read_states(client, false, None).await
+        Self::read_states(client, false, None, None).await
     }
 
     /// Checks the earlier releases' definitions with the declarations `access` of a new application.
@@ -90,18 +91,25 @@ impl DefinitionStates {
         client: &Client,
         access: &AccessDeclarations,
     ) -> Result<Self, Error> {
-        Self::read_states(client, false, Some(access.clone())).await
+        Self::read_states(client, false, Some(access.clone()), None).await
     }
 
     /// Takes the suspensions from the last deployment. A check would wait for a lock on any table.
     pub async fn load_recorded(client: &Client) -> Result<Self, Error> {
-        Self::read_states(client, true, None).await
+        Self::read_states(client, true, None, None).await
+    }
+
+    /// Like [`Self::load_recorded`], with only the decisions and suspensions. It reads no catalog if a
+    /// deployment has checked every definition of `served`.
+    pub async fn load_for_node(client: &Client, served: &[&Catalog]) -> Result<Self, Error> {
+        Self::read_states(client, true, None, Some(served)).await
     }
 
     async fn read_states(
         client: &Client,
         uses_records: bool,
         access: Option<AccessDeclarations>,
+        served: Option<&[&Catalog]>,
     ) -> Result<Self, Error> {
         let read_table = async |table: &str, sql: &str| {
             let exists = client.query_one("SELECT to_regclass($1) IS NOT NULL", &[&table]).await?;
@@ -112,18 +120,17 @@ impl DefinitionStates {
             if states.access.is_some() { "to_jsonb(own) ->> 'source'" } else { "NULL" };
         let sql = format!(
             "SELECT content, CAST({source_sql} AS jsonb) FROM muster.catalogs AS own
-             WHERE retired_deployment IS DISTINCT FROM deployment ORDER BY deployment"
+             WHERE retired_deployment IS DISTINCT FROM deployment AND {} ORDER BY deployment",
+            served.is_none()
         );
+        let mut plans = SharedPlans::default();
         // A deployment has accepted the links of `linked_ids`, or was told to.
         let (mut recorded_suspensions, mut linked_ids) = (BTreeMap::new(), BTreeSet::new());
         for row in read_table("muster.catalogs", &sql).await? {
             states
                 .sources
                 .push(row.try_get::<_, Option<Json<CatalogSource>>>(1)?.map(|json| json.0));
-            let catalog = Catalog::from_json(row.get::<_, &str>(0).as_bytes());
-            states
-                .catalogs
-                .push(catalog.map_err(|error| Error::InvalidCatalog(error.to_string()))?);
+            states.catalogs.push(plans.share_plans(parse_catalog(row.get(0))?));
         }
         let (mut checked_ids, mut settled_ids) = (BTreeSet::new(), BTreeSet::new());
         let sql =
@@ -153,6 +160,10 @@ impl DefinitionStates {
                 linked_ids.extend((is_recorded && suspension.is_none()).then_some(id));
                 recorded_suspensions.insert(id, suspension.filter(|_| is_recorded));
             }
+        }
+        let mut served_ids = served.into_iter().flatten().flat_map(|catalog| list_ids(catalog));
+        if served_ids.any(|id| !settled_ids.contains(&id)) {
+            return Box::pin(Self::read_states(client, uses_records, states.access, None)).await;
         }
         states.recompile_sources(client, recorded_suspensions).await?;
         if !states.relinked_ids.is_empty() {

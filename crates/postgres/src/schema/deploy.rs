@@ -1,12 +1,11 @@
 //! Storing a catalog and preparing the database for it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use muster_catalog::AccessDeclarations;
-use muster_plan::{Catalog, DefinitionId, HashSecret, QualifiedName, quote_literal};
+use muster_plan::{Catalog, DefinitionId, QualifiedName, quote_literal};
+use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
-use tokio_postgres::{Client, Row};
 
 use super::captures::create_resumption_sql;
 use super::definitions::{Decision, DefinitionStates, create_states_sql};
@@ -36,7 +35,14 @@ pub async fn deploy_with_decisions(
 ) -> Result<(), Error> {
     migrate_with_subscribers(client, &[], Some(catalog)).await?;
     let renewals = Renewals::create(client, catalog, access, decisions).await?;
-    let tables = list_table_arguments(client, &renewals.catalog).await?;
+    let mut tables = list_table_arguments(client, &renewals.catalog).await?;
+    // The work for one table grows with the number of all published ones.
+    let sql = "SELECT schema_name, table_name FROM muster.table_states WHERE problem IS NULL";
+    let rows = client.query(sql, &[]).await?.into_iter();
+    let published = BTreeSet::from_iter(
+        rows.map(|row| format_table_arguments(&QualifiedName::new(row.get(0), row.get(1)))),
+    );
+    tables.retain(|table| !published.contains(table));
     // A table that cannot be replicated fails the deployment before any is changed.
     let registration = format!("{PUBLICATION_SQL}SELECT {};", create_registration_sql(&tables));
     change_schema(client, |_| registration.clone()).await?;
@@ -298,30 +304,6 @@ fn create_calls_sql(catalog: &Catalog) -> String {
     }
     // This takes the lock of the nodes' polls after the checks, which can be slow, and before any row's.
     format!("{checks}{RECORD_SQL}\n{updates}")
-}
-
-/// Every deployed catalog, oldest first, with the secret that hashes unselected keys.
-pub async fn load_catalogs(client: &Client) -> Result<Vec<Arc<Catalog>>, Error> {
-    let sql = "SELECT content, (SELECT secret FROM muster.hash_secret) FROM muster.catalogs
-        ORDER BY deployment";
-    let read_catalog = |row: &Row| {
-        let catalog = Catalog::from_json(row.get::<_, &str>(0).as_bytes())
-            .map_err(|error| Error::InvalidCatalog(error.to_string()))?;
-        let secret = row.get::<_, Option<&[u8]>>(1).and_then(|bytes| bytes.try_into().ok());
-        let secret = secret.ok_or_else(|| Error::Setting {
-            problem: "muster.hash_secret is empty".into(),
-            fix: "CALL muster.create_hash_secret(), and restart every node".into(),
-        })?;
-        Ok(Arc::new(catalog.with_secret(HashSecret(secret)).with_spare_counts()))
-    };
-    client.query(sql, &[]).await?.iter().map(read_catalog).collect()
-}
-
-/// Every deployed catalog as it is stored. The `muster` schema may have any version.
-pub(crate) async fn load_stored_catalogs(client: &Client) -> Result<Vec<Catalog>, Error> {
-    let rows = client.query_typed("SELECT content FROM muster.catalogs", &[]).await?;
-    let catalogs = rows.iter().map(|row| Catalog::from_json(row.get::<_, &str>(0).as_bytes()));
-    catalogs.collect::<Result<_, _>>().map_err(|error| Error::InvalidCatalog(error.to_string()))
 }
 
 /// The tables whose rows nodes fetch. The source of a derived or re-executed query is not a table.

@@ -1,6 +1,7 @@
 //! The `muster` schema: its migrations, the deployed catalogs, privileges and removal.
 
 mod captures;
+mod catalog_cache;
 mod definitions;
 mod deploy;
 mod facts;
@@ -14,11 +15,10 @@ mod subscribers;
 use std::time::Duration;
 
 pub(crate) use captures::{create_captures_sql, load_captures};
+pub use catalog_cache::load_catalogs;
+pub(crate) use catalog_cache::{CatalogCache, load_stored_catalogs};
 pub use definitions::{Decision, DefinitionStates, OutdatedDefinition};
-pub(crate) use deploy::load_stored_catalogs;
-pub use deploy::{
-    create_deployment_sql, deploy_catalog, deploy_with_decisions, load_catalogs, try_deployment,
-};
+pub use deploy::{create_deployment_sql, deploy_catalog, deploy_with_decisions, try_deployment};
 pub(crate) use facts::{TableFacts, TypeDescription};
 pub(crate) use generated_columns::check_generated_columns;
 pub use migration_check::{BrokenDefinition, try_migration};
