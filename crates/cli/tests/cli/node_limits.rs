@@ -67,6 +67,29 @@ fn malformed_or_oversized_frame_gets_an_error_and_affects_no_other_device() {
     });
 }
 
+/// The test above has what exceeds these limits.
+#[test]
+fn frames_at_the_limits_are_served() {
+    let cluster = Cluster::start(1);
+    let mut hello = create_hello(&cluster.create_token(1, json!({})), Vec::new());
+    let create_stream = |number: u128| StreamState {
+        stream_id: StreamId(number.to_be_bytes()),
+        ..hello.streams[0]
+    };
+    let streams = Vec::from_iter((1..1000).map(create_stream));
+    hello.streams.extend(streams);
+    let mut connection = RawConnection::open(&cluster.nodes[0], hello);
+    assert_eq!(connection.receive_checkpoint().sequences.len(), 1000);
+    let reply = connection.push(1, vec![PushedMutation::Tombstone; 1000]);
+    assert!(matches!(reply, PushReply::Committed(cursor) if cursor.sequence == 1000), "{reply:?}");
+    let body = "x".repeat((1 << 20) - 256);
+    let notes = Vec::from_iter((1..=8).map(|number| create_pushed_note(number, 1, &body)));
+    let reply = connection.push(1001, notes);
+    assert!(matches!(reply, PushReply::Committed(cursor) if cursor.sequence == 1008), "{reply:?}");
+    // Each has reached Wicklow's constraint on the length of a note.
+    assert_eq!(cluster.run_sql("SELECT count(*) FROM muster.rejections WHERE code = '23514'"), "8");
+}
+
 #[test]
 fn bad_subscription_fails_alone() {
     let cluster = Cluster::start(1);

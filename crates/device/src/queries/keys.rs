@@ -2,13 +2,64 @@
 //!
 //! The key is that of the first form that the store has seen, because keys are stored in many tables.
 
+use foldhash::HashMap;
 use muster_plan::{Parameter, encode_row, parse_arguments};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Queries;
 use crate::query::{Query, create_query_key};
 use crate::{Error, JsonObject};
 
+/// The forms among the open and stored keys of one query, so that a new key is not compared with each.
+/// It may have keys that the store has deleted since.
+pub(super) struct KeyForms {
+    name: String,
+    parameters: Vec<Parameter>,
+    /// By the hash of the values, the hash of their key, or `None` if they have several keys.
+    key_hashes: HashMap<u64, Option<u64>>,
+}
+
+impl KeyForms {
+    fn add_key(&mut self, key: &str) {
+        let Some(values) = encode_key_arguments(&self.parameters, key) else { return };
+        let key_hash = Some(xxh3_64(key.as_bytes()));
+        let known = self.key_hashes.entry(xxh3_64(&values)).or_insert(key_hash);
+        known.take_if(|known| Some(*known) != key_hash);
+    }
+}
+
 impl Queries {
+    /// Call it for each query that opens.
+    pub(super) fn record_key_form(&mut self, name: &str, key: &str) {
+        let forms = self.key_forms.get_mut().iter_mut().filter(|forms| forms.name == name);
+        forms.for_each(|forms| forms.add_key(trim_plan_id(key)));
+    }
+
+    /// Whether a known key other than `key` may have `values`.
+    fn has_other_form(
+        &self,
+        name: &str,
+        parameters: &[Parameter],
+        key: &str,
+        values: &[u8],
+    ) -> bool {
+        let mut all_forms = self.key_forms.borrow_mut();
+        let index =
+            all_forms.iter().position(|forms| forms.name == name && forms.parameters == parameters);
+        let index = index.unwrap_or_else(|| {
+            let mut forms = KeyForms {
+                name: name.into(),
+                parameters: parameters.into(),
+                key_hashes: HashMap::default(),
+            };
+            self.list_known_keys(name).iter().for_each(|key| forms.add_key(key));
+            all_forms.push(forms);
+            all_forms.len() - 1
+        });
+        let known = all_forms[index].key_hashes.get(&xxh3_64(values));
+        known.is_some_and(|known| *known != Some(xxh3_64(key.as_bytes())))
+    }
+
     /// The key of the query `name` of the current catalog.
     pub(super) fn resolve_key(&self, name: &str, arguments: &JsonObject) -> String {
         if let Some(id) = self.ids_by_alias.get(&create_query_key(name, arguments)) {
@@ -50,7 +101,12 @@ impl Queries {
     ) -> String {
         let key = create_query_key(name, arguments);
         let values = encode_arguments(parameters, arguments);
-        if arguments.is_empty() || values.is_none() || self.ids_by_key.contains_key(&key) {
+        if arguments.is_empty()
+            || self.ids_by_key.contains_key(&key)
+            || values
+                .as_ref()
+                .is_none_or(|values| !self.has_other_form(name, parameters, &key, values))
+        {
             return key;
         }
         let is_equal = |candidate: &String| {
@@ -66,9 +122,13 @@ impl Queries {
         // Loading the query reports a failure of the store.
         let stored_keys = self.store.list_keys(&prefix).unwrap_or_default();
         let keys = open_keys.filter(|open_key| open_key.starts_with(&prefix)).chain(&stored_keys);
-        // The key of a replaced parent ends with the id of its plan.
-        keys.map(|key| key.trim_end_matches(|last| last != ']').to_owned()).collect()
+        keys.map(|key| trim_plan_id(key).to_owned()).collect()
     }
+}
+
+/// The key of a replaced parent ends with the id of its plan.
+fn trim_plan_id(key: &str) -> &str {
+    key.trim_end_matches(|last| last != ']')
 }
 
 fn encode_arguments(parameters: &[Parameter], arguments: &JsonObject) -> Option<Vec<u8>> {

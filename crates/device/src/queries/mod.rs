@@ -29,6 +29,7 @@ mod versions;
 pub(crate) mod windows;
 mod writes;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,6 +94,8 @@ pub(crate) struct Queries {
     ids_by_key: HashMap<String, QueryId>,
     /// By the key of each form of the arguments with which a query was requested.
     ids_by_alias: HashMap<String, QueryId>,
+    /// A cache, which maintenance empties.
+    key_forms: RefCell<Vec<keys::KeyForms>>,
     next_query_id: QueryId,
     /// The keys of the queries that have closed, and that the store still has as open.
     closed_keys: Vec<String>,
@@ -187,6 +190,7 @@ impl Queries {
             by_id: BTreeMap::new(),
             ids_by_key: HashMap::default(),
             ids_by_alias: HashMap::default(),
+            key_forms: RefCell::default(),
             next_query_id: 1,
             closed_keys: Vec::new(),
             closed_results: Vec::new(),
@@ -299,6 +303,7 @@ impl Queries {
     ) -> Result<Option<MutationId>, Error> {
         (self.has_set_work, self.is_reserve_due, self.is_starting) = (true, true, false);
         self.store.resume_parity();
+        self.key_forms.get_mut().clear();
         let keys = self.ids_by_key.keys().chain(self.closed_memberships.keys());
         let subscribed_keys: Vec<_> = keys.map(String::as_str).collect();
         let plans = self.catalog.iter().flat_map(|catalog| &catalog.queries);

@@ -150,6 +150,7 @@ impl Queries {
         let id = evidence.map(|evidence| evidence.id).unwrap_or_else(|| self.create_query_id());
         self.is_evidence_outdated = true;
         self.ids_by_key.insert(query.key.clone(), id);
+        self.record_key_form(&query.name, &query.key);
         self.by_id.insert(id, query);
         self.load_membership(log, id).inspect_err(|_| self.remove_query_if_unused(id))?;
         Ok(id)

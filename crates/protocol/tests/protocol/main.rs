@@ -76,6 +76,22 @@ fn the_decompressed_size_and_the_message_count_are_bounded() {
 }
 
 #[test]
+fn a_frame_can_have_exactly_its_limits() {
+    let messages = vec![ClientMessage::AcknowledgeCheckpoint; FRAME_MESSAGE_COUNT_MAX];
+    let frame = encode_client_frame(&messages);
+    assert!(decode_client_frame(&frame, messages.len()).unwrap() == messages);
+    assert!(decode_client_frame(&frame, messages.len() - 1).is_err());
+    let (definition, arguments) = (muster_plan::DefinitionId([0; 8]), Default::default());
+    let subscription =
+        Subscription { id: 0, definition, arguments, digest: None, is_large_set: false };
+    for count in [FRAME_ITEM_COUNT_MAX, FRAME_ITEM_COUNT_MAX + 1] {
+        let frame =
+            encode_client_frame(&[ClientMessage::Subscribe(vec![subscription.clone(); count])]);
+        assert_eq!(decode_client_frame(&frame, 8 << 20).is_ok(), count == FRAME_ITEM_COUNT_MAX);
+    }
+}
+
+#[test]
 fn truncated_frames_are_refused() {
     for entry_count in [3, 300] {
         let frame = encode_server_frame(&[create_checkpoint(entry_count)]);

@@ -57,8 +57,9 @@ impl Sets {
 fn create_invalidation(transaction: &Transaction) -> Arc<Transaction> {
     let Transaction { xid, position, .. } = *transaction;
     let tables = BTreeSet::from_iter(transaction.changes.iter().map(Change::get_table));
-    let changes = tables.into_iter().cloned().map(Change::Invalidate).collect();
-    Arc::new(Transaction { xid, position, changes, barrier: None, size_bytes: 0 })
+    let changes = Vec::from_iter(tables.into_iter().cloned().map(Change::Invalidate));
+    let size_bytes = size_of::<Transaction>() + size_of_val(&changes[..]);
+    Arc::new(Transaction { xid, position, changes, barrier: None, size_bytes })
 }
 
 struct StopGuard(Arc<Sets>);
@@ -190,5 +191,28 @@ fn handle_outputs(
                 lock(&sets.report_senders).retain(|sender| sender.send(report.clone()).is_ok());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The tracker's history drops transactions by their size.
+    #[test]
+    fn invalidation_has_a_size() {
+        let changes =
+            vec![Change::Invalidate(muster_plan::QualifiedName::new("public", "items")); 1000];
+        let transaction = Transaction {
+            xid: 1,
+            position: Default::default(),
+            changes,
+            barrier: None,
+            size_bytes: 1 << 20,
+        };
+        assert!(
+            (size_of::<Transaction>()..1000)
+                .contains(&create_invalidation(&transaction).size_bytes)
+        );
     }
 }
