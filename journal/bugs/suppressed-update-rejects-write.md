@@ -6,8 +6,11 @@ Found by an independent test, by a model. Under `suppress_redundant_updates_trig
 
 PostgreSQL's row count omits a row for which a BEFORE trigger returns NULL.
 
-## State
+## Fix
 
-Open. Not attempted. A trigger can also return NULL to refuse a stale version, so such a row cannot count as affected for every trigger.
+Another trigger can return NULL to refuse a stale version, so only the built-in function's rows count as affected. A statement of such a table runs under `EXPLAIN ANALYZE`, whose calls
+of that trigger and of the next one give their number. PostgreSQL plans it at each write.
 
-Tests: `unchanged_row_rejects_transaction.py`, which is expected to fail.
+A row still counts as missing if either trigger has a `WHEN` or a list of columns, if the table is partitioned, or in a statement with `WITH` that runs combined.
+
+Tests: `unchanged_row_rejects_transaction.py`.

@@ -80,7 +80,7 @@ def check_expression_prefix(cluster, has_trigger):
 
 
 def check_distance_order(cluster, has_trigger):
-    check_edit(cluster, has_trigger, APPEND_SQL.replace("number DESC", "number <-> 1000000"), "USING gist (number, note)")
+    check_edit(cluster, has_trigger, APPEND_SQL.replace("number DESC", "number <-> 1000000"), "USING gist (number, note); ALTER DATABASE postgres SET enable_sort = off")
 
 
 run_cases(check_appended_row, check_updated_row, check_descending_index, check_subtransaction, check_null_prefix, check_expression_prefix, check_distance_order)

@@ -205,6 +205,10 @@ DECLARE
     stop_marker text;
     -- The results of the parts of a combined statement that are not processed yet.
     results jsonb := '[]';
+    -- Per statement, the result of muster.describe_suppression with its `sql`.
+    suppressions jsonb[];
+    plan jsonb;
+    call_counts jsonb;
 BEGIN
     SELECT name, statements, column_lists, parts.* INTO mutation FROM muster.find_mutation(mutation_id), LATERAL (
         SELECT array_agg(muster.format_statement(part, arguments, assumptions, column_lists[number]) ORDER BY number) AS texts,
@@ -217,6 +221,10 @@ BEGIN
         stop_marker := gen_random_uuid();
         combined_texts := muster.format_combined_statements(mutation.statements, mutation.column_lists, arguments, records_effects, stop_marker);
     END IF;
+    suppressions := ARRAY(
+        SELECT CASE WHEN suppression IS NOT NULL THEN suppression || jsonb_build_object(
+                   'sql', muster.format_explained_statement(own, mutation.texts[number], records_effects AND own -> 'has_unknown_targets' = 'true')) END
+        FROM jsonb_array_elements(mutation.statements) WITH ORDINALITY AS s (own, number), muster.describe_suppression(own) AS suppression ORDER BY number);
     IF mutation.statements -> 0 -> 'role' <> 'null' THEN
         IF muster.assume_role(mutation.statements -> 0 -> 'role') IS NULL THEN
             RETURN muster.run_observed_mutation(
@@ -245,6 +253,14 @@ BEGIN
                     RAISE;
                 END IF;
             END;
+        ELSIF results = '[]' AND suppressions[position] IS NOT NULL THEN
+            EXECUTE suppressions[position] ->> 'sql' INTO plan;
+            results := jsonb_build_array(current_setting('muster.returned_rows')::jsonb);
+            call_counts := (SELECT jsonb_object_agg(own ->> 'Trigger Name', own -> 'Calls') FROM jsonb_array_elements(plan #> '{0,Triggers}') AS own);
+            results[0][0] := to_jsonb(coalesce((call_counts -> (suppressions[position] ->> 'name'))::bigint, 0) + CASE
+                WHEN suppressions[position] ? 'next_name'
+                THEN (results #> '{0,0}')::bigint - coalesce((call_counts -> (suppressions[position] ->> 'next_name'))::bigint, 0)
+                ELSE coalesce(jsonb_path_query_first(plan, '$.**."Tuples Inserted"')::bigint, 0) END);
         END IF;
         IF results <> '[]' THEN
             row_count := results #> '{0,0}';

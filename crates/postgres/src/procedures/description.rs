@@ -142,6 +142,7 @@ pub(super) fn describe_statement(plan: &MutationPlan, index: usize) -> Json {
     description["returned_key"] = json!(list_returned_columns(plan, statement));
     let is_argument = |parameter_use: &ParameterUse| !parameters[parameter_use.parameter].is_claim;
     description["has_arguments"] = outline.parameter_uses.iter().any(is_argument).into();
+    description["has_returning_clause"] = statement.returning_clause.is_some().into();
     description["relation_count"] = outline.relations.len().into();
     description["relations"] = (outline.relations.iter())
         .map(|relation| {

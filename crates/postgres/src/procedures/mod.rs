@@ -140,6 +140,7 @@ fn create_functions_sql(plans_sql: &str, compiled_ids: impl IntoIterator<Item = 
         + include_str!("skipped_rows.sql")
         + include_str!("argument_types.sql")
         + include_str!("with_queries.sql")
+        + include_str!("suppressed_updates.sql")
         + include_str!("targets.sql")
         + include_str!("effects.sql")
         + include_str!("lost_history.sql")

@@ -89,7 +89,7 @@ BEGIN
         bindings := bindings || binding;
         observers := observers || muster.list_observers(statement, binding);
         -- Its function parses a literal only once, and has copies of the conditions with claims.
-        is_outdated := is_outdated OR statement #> '{names,has_time_literal}' = 'true'
+        is_outdated := is_outdated OR statement #> '{names,has_time_literal}' = 'true' OR muster.describe_suppression(statement) IS NOT NULL
             OR (statement #> '{names,has_repeated_calls}' = 'true' AND binding -> 'has_volatile_calls' = 'true') IS TRUE;
         has_application_calls := has_application_calls OR (binding -> 'has_application_calls' = 'true') IS TRUE OR EXISTS (
             SELECT FROM muster.list_called_functions(muster.list_table_expressions(statement)) AS own
