@@ -1,4 +1,4 @@
-# Open: a write by a list of keys misses a row of a held list
+# A write by a list of keys missed a row of a held list
 
 **Found by** an independent test, by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A write ignores every copy from before a rejection, and a list of keys is applied only to rows with an image.
 
-**Fix.** None was tried. A list of primary keys could be expanded into one statement per key, as elements are.
+**Fix.** Such a row gets an image with only its key, if that suffices for the statement's condition.
 
-**Test.** `key_list_misses_row_of_held_list.py` is expected to fail.
+**Test.** `key_list_misses_row_of_held_list.py`.

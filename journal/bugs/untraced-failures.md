@@ -32,3 +32,13 @@ None has a script of its own. The first three are from records of a load under f
 - After signing out on a full disk, a Node.js client stayed `connecting` for 35 s once, hung once, and failed to open four times.
 - A token's claims stayed in the store after signing out, beside a rejection and an undone write.
 - `restore_rule_protects_versions.py` failed three times with a push of over 25 s, each time on cores that a build shared.
+
+## Seen by the independent tests of 0.5.0
+
+- Firefox's content process exited on SIGSEGV in 6 of 7 runs in which tabs closed within 0.5 s of `Client.open`. A tab that only compiled the module did not crash.
+- One node exited without a log line, in the first of ten runs under faults. Its exit code was not kept.
+- Under continuous faults on a busy machine, settling took up to 37 s.
+- In held lists, rows appeared or took older values at a restart, or when another query closed. Two minimal attempts did not reproduce that.
+- An undo removed a row from a `LIMIT :count` page twice.
+- A device of 0.4.0 overwrote another writer once after a function's silent skip, beside nodes of both releases. Which node ran the write is unknown.
+- The overlay's histories 1000000111063 and 1000000111611, of 15,000 with hashed counts, have a count that differs from its list while it awaits confirmation.

@@ -37,4 +37,4 @@ def check(cluster, has_trigger):
     require_promise(all(row["minutes"] >= 100 for row in rows if row["id"] <= 2), f"the write is not shown on every listed row: {rows}")
 
 
-run_reproducer(check, known_failure="the write is not shown on every listed row")
+run_reproducer(check)

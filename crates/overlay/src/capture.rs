@@ -140,6 +140,25 @@ impl ImageSource for Capture<'_> {
         let is_match = |image: &Image| {
             statement.test_filter(parameters, |column| image.get_datum(column)) == Truth::True
         };
+        // A rejection puts a list's copy in doubt, but not its key, by which the statement may name it.
+        for (row, image) in
+            images.iter_mut().filter(|(_, image)| image.presence == Presence::Unknown)
+        {
+            let Some(copy) = self.local.memberships.iter().find_map(|list| list.get_image(row).0)
+            else {
+                continue;
+            };
+            let mut keyed = Image::clone(image);
+            keyed.presence = Presence::Present;
+            table
+                .key
+                .iter()
+                .for_each(|&column| keyed.set_datum(column, copy.get_datum(column).clone()));
+            if is_match(&keyed) {
+                *image = Rc::new(keyed);
+                self.local.images.insert(row.clone(), image.clone());
+            }
+        }
         images
             .into_iter()
             .filter(|(_, image)| is_match(image))
