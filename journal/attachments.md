@@ -78,5 +78,5 @@ process timed four fsyncs of 4 kB: 12 ms at the median, and up to 1.0 s. A confi
 - A declared column holds one hash. Arrays and JSON documents would need the compiler to follow a hash through their functions.
 - A `not_uploaded` file is polled. A notification through the change stream would be sooner and cheaper.
 - The device's file has no second copy of its tables, as the write queue has.
-- The deterministic simulation and the fleet simulator make no attachments. `attachment_history_cases.py` has seeded histories on the default store, without failovers or S3.
+- The deterministic simulation and the fleet simulator make no attachments. `attachment_history_cases.py` has seeded histories, also with failovers and on SeaweedFS. Its first three pass on 0.4.0 too. Three of the four later ones fail there, with an unreported loss or with uploads that a full disk has stopped.
 - A write whose row another writer has removed from every query is rejected, although its device was shown the hash ([options](attachment-rights.md)).

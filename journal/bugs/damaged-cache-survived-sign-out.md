@@ -6,7 +6,7 @@
 
 **Cause.** The erasure could not empty a database with an only copy, and an opening checks only the unsent files' pages.
 
-**Fix.** Any statement that meets damage causes a check of every page, and then a salvage. In a browser and in Node.js that remains open.
+**Fix.** Any statement that meets damage causes a check of every page, and then a salvage.
 
 **Cost.** The check reads the whole database, at most once a minute.
 

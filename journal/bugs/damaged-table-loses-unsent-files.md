@@ -15,7 +15,7 @@ and its hash from its chunks. A lost use gets its key from an index, and its pro
 | Creating the table again, as the queue does | With `auto_vacuum`, SQLite cannot move a page whose parent is damaged, so later deletions fail. Unreachable chunks would outlast an erasure. |
 | Rebuilding the damaged page from the pointer map | It needs a case per kind of page, and none for the schema. |
 
-**Cost.** Each opening reads both small tables and one page per eight unsent chunks. A salvage drops the downloaded files, and needs room for the
-others. The files whose chunks begin in a damaged page are `damaged`. A browser and Node.js have no spare file, and salvage nothing.
+**Cost.** Each opening reads both small tables and one page per eight unsent chunks. A salvage needs room for a copy of the
+unsent files. The files whose chunks begin in a damaged page are `damaged`.
 
 **Test.** `damaged_table_loses_unsent_attachment.py`. In its first run, a damaged index hid chunks without an error, which is why the opening counts them.

@@ -9,4 +9,3 @@ The authors of the fixes found these by reading, or left them from earlier lists
 | Re-executed queries | A pending edit is not shown if its key comes through a join or a cast. |
 | Display | A count can differ from its list until the verdict. A restart forgets the bound of a hold, and late targets of over 2 MB. |
 | Shards | Shared tables are compared once. A move does not check a text key that a function computes from a sequence. Two concurrent deployments do not see each other's decisions. A `setval` under a name that is built at run time escapes the migration check. |
-| Stores | In a browser and in Node.js, damage to a table of `STORE-attachments` can lose the unsent files. |

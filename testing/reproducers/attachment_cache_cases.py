@@ -4,8 +4,8 @@ import os
 import signal
 import time
 
-from clients_finds_support import QUERIES, SCHEMA, add_photo, download_file, get_file_state, start_application, wait_for_uploads
-from harness import poll_until, require_promise, run_cases
+from clients_finds_support import QUERIES, SCHEMA, add_file, add_photo, download_file, get_file_state, read_file, start_application, wait_for_uploads
+from harness import poll_until, require_promise, run_cases, wait_until
 from offline_support import SmallDisk
 
 FILE_COUNT, FILE_SIZE, SET_ROW_COUNT = 18, 3_000_000, 20_000
@@ -85,9 +85,64 @@ def pinned_file_is_erased_after_its_write(cluster, has_trigger):
     device.send_request("set_token", token=cluster.create_token(1, extra_claims=["--claim", "role=technician"]))
     device.set_online(True)
     wait_for_uploads(device)
+    require_erasure(device, file_hash, content)
+
+
+def unconfirmed_file_is_erased_after_its_confirmation(cluster, has_trigger):
+    """An accepted write names a downloaded file, and no node has confirmed that file when the claims change."""
+    start_application(cluster)
+    author = cluster.open_device()
+    file_hash, content = add_photo(author, 1, 100_000)
+    wait_for_uploads(author)
+    device = cluster.open_device("my_photos", token=cluster.create_token(1, extra_claims=["--claim", "role=lead"]))
+    assert download_file(device, file_hash) == "stored"
+    session = cluster.database.open_session()
+    session.run_sql("BEGIN; LOCK muster.attachments")
+    if has_trigger:
+        device.run_mutation("save_photo", id=1, hash=file_hash, caption="edited")
+        device.wait_until_settled()
+        assert get_file_state(device, file_hash) == "uploading"
+    device.send_request("set_token", token=cluster.create_token(1, extra_claims=["--claim", "role=technician"]))
+    device.wait_for_commits()
+    session.run_sql("COMMIT")
+    wait_for_uploads(device)
+    require_erasure(device, file_hash, content)
+
+
+def require_erasure(device, file_hash, content):
     path = device.store_path.with_name(f"{device.store_path.name}-attachments")
     is_erased = poll_until(lambda: get_file_state(device, file_hash) == "absent" and content[:64] not in path.read_bytes(), 30)
     require_promise(is_erased, f"the file is {get_file_state(device, file_hash)} after its write's verdict")
+
+
+def repair_lost_file(cluster, has_trigger):
+    """Returns a device that has reported the loss of a file, and the hash and the content that another one has uploaded since."""
+    start_application(cluster)
+    device = cluster.open_device("my_photos")
+    file_hash, content = add_photo(device, 1, 300_000)
+    wait_for_uploads(device)
+    device.send_request("remove_attachment", hash=file_hash)
+    if has_trigger:
+        cluster.run_sql("DELETE FROM muster.attachment_chunks; DELETE FROM muster.attachments")
+        device.restart()
+        wait_until(lambda: get_file_state(device, file_hash) == "damaged", "the loss is reported")
+        device.wait_until_settled()
+    other = cluster.open_device()
+    other.run_mutation("add_photo", id=2, hash=add_file(other, content))
+    wait_for_uploads(other)
+    return device, file_hash, content
+
+
+def repaired_file_is_downloaded(cluster, has_trigger):
+    device, file_hash, content = repair_lost_file(cluster, has_trigger)
+    state = download_file(device, file_hash)
+    require_promise(state == "stored" and read_file(device, file_hash) == content, f"the file is {state}, although the server has it")
+
+
+def repaired_file_is_not_reported_after_opening(cluster, has_trigger):
+    device, file_hash, _ = repair_lost_file(cluster, has_trigger)
+    device.restart()
+    require_promise(poll_until(lambda: get_file_state(device, file_hash) == "absent", 30), "the file is damaged, although the server has it")
 
 
 def damaged_cache_is_usable_after_its_erasure(cluster, has_trigger):
@@ -123,5 +178,6 @@ def check_damaged_cache(cluster, has_trigger, page_index):
 
 
 run_cases(new_large_set_evicts_cached_files, growing_list_evicts_cached_files_before_a_shown_set, pinned_file_is_erased_after_its_write,
+          unconfirmed_file_is_erased_after_its_confirmation, repaired_file_is_downloaded, repaired_file_is_not_reported_after_opening,
           damaged_chunks_of_cache_are_erased,
           damaged_cache_is_usable_after_its_erasure)

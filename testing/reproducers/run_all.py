@@ -15,7 +15,8 @@ from harness import create_templates
 
 DIRECTORY = Path(__file__).resolve().parent
 # These take up to two minutes, so they start first.
-SLOW_NAME_PREFIXES = ("wrong_clock_expires_lists", "many_closed_queries", "summary_of_long_list", "array_argument_and_bulk", "firefox_", "kotlin_", "web_")
+SLOW_NAME_PREFIXES = ("wrong_clock_expires_lists", "many_closed_queries", "summary_of_long_list", "array_argument_and_bulk", "attachment_history",
+                      "firefox_", "kotlin_", "web_")
 # These also use other slots' cores, up to this count. Thirty idle nodes and their database need 1.4 cores.
 CORE_COUNTS = {"thirty_nodes_share_300_connections": 8}
 

@@ -63,6 +63,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .args(&arguments.options)
         .env("MUSTER_NEWEST_POSTGRES_BIN", rust::install_newest_postgres()?)
         .env("MUSTER_GECKODRIVER", geckodriver)
+        .env("MUSTER_SEAWEEDFS", muster_cluster::S3Server::install()?)
         .env("MUSTER_KOTLIN_PREFIX", kotlin.prefix);
     run_command(&mut command)
 }

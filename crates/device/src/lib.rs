@@ -44,4 +44,6 @@ pub use muster_protocol::{
 pub use request::*;
 #[cfg(feature = "simulator")]
 pub use sets::DigestOnlySets;
+#[doc(hidden)]
+pub use store::{Directory, set_directory};
 pub use store::{delete_encrypted_store, delete_store, encryption, get_ticket_path};

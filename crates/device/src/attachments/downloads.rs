@@ -185,6 +185,7 @@ impl Attachments {
     ) -> Result<(), Error> {
         let file = self.find_file(hash)?;
         file.inspect(|file| self.record_access(*file));
+        let file = file.filter(|file| file.state != FileState::Damaged);
         if file.is_some_and(|file| file.state != FileState::Partial) {
             // No reader waits for a prefetch, so its file must give way on a full disk.
             if !is_prefetch {
@@ -322,6 +323,9 @@ impl Attachments {
         bytes: &[u8],
         is_prefetch: bool,
     ) -> Result<(), Error> {
+        if let Some(file) = self.find_file(hash)?.filter(|file| file.state == FileState::Damaged) {
+            self.delete_file(file)?;
+        }
         self.get_download(hash).size = Some(size);
         let id = match self.find_file(hash)? {
             Some(file) => file.id,

@@ -130,9 +130,9 @@ impl Attachments {
         })
     }
 
-    /// Replaces the database if an operation has met damage. The cached files are then absent.
+    /// Replaces the database if an operation has met damage.
     pub fn salvage_store(&mut self) -> Result<(), Error> {
-        let is_due = !cfg!(target_arch = "wasm32") && self.salvage_at <= self.now.monotonic;
+        let is_due = self.salvage_at <= self.now.monotonic;
         let Some(store) = self.store.as_ref().filter(|store| is_due && store.is_damaged.get())
         else {
             return Ok(());
@@ -150,6 +150,7 @@ impl Attachments {
             Ok((store, damage)) => {
                 (self.store, self.error, self.updated_id) = (store, damage, None);
                 self.changed_hashes.extend(hashes.concat());
+                self.has_garbage = true;
                 self.drafts.clear();
                 self.cancel_downloads();
             }
@@ -195,7 +196,11 @@ impl Attachments {
             Some(FileState::Uploaded | FileState::Downloaded | FileState::AddedAgain) => {
                 (Stored, u32::MAX)
             }
-            Some(FileState::Damaged) => (Damaged, 0),
+            // Another device may have uploaded the file, so the node's answer decides.
+            Some(FileState::Damaged) => match self.downloads.get_progress(hash) {
+                (Downloading, _) if self.epoch.is_some() => (Downloading, 0),
+                _ => (Damaged, 0),
+            },
             _ => self.downloads.get_progress(hash),
         };
         let transferred_size =
@@ -231,28 +236,47 @@ impl Attachments {
     }
 
     fn load_chunk(&mut self, file: FileRecord, index: u32) -> Result<Bytes, Error> {
-        let result = self.get_store()?.load_chunk(file.id, index);
-        self.handle_damage(file, result)
+        self.read_file(file, |store| store.load_chunk(file.id, index))
     }
 
     fn load_outline(&mut self, file: FileRecord) -> Result<(Outline, Preimage), Error> {
-        let result = self.get_store()?.load_outline(file.id, file.size).and_then(|loaded| {
-            match loaded.0.hash == file.hash {
-                true => Ok(loaded),
-                false => Err(Error::from_corruption("an attachment has another hash")),
-            }
-        });
-        self.handle_damage(file, result)
+        self.read_file(file, |store| {
+            Some(store.load_outline(file.id, file.size)?)
+                .filter(|(outline, _)| outline.hash == file.hash)
+                .ok_or_else(|| Error::from_corruption("an attachment has another hash"))
+        })
     }
 
-    /// If `result` shows that `file` is damaged, a copy of the server's is deleted.
-    fn handle_damage<T>(&mut self, file: FileRecord, result: Result<T, Error>) -> Result<T, Error> {
-        let Err(Error::StoreCorrupt(_)) = result else { return result };
+    /// If `read` shows that `file` is damaged, a copy of the server's is deleted. Damage to a table can
+    /// hide intact chunks, so an only copy counts as damaged only in a database that has none.
+    fn read_file<T>(
+        &mut self,
+        file: FileRecord,
+        read: impl Fn(&AttachmentStore) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let is_corrupt = |result: &Result<T, Error>| matches!(result, Err(Error::StoreCorrupt(_)));
+        let store = self.get_store()?;
+        let (mut result, mut check) = (read(store), Ok(()));
+        if is_corrupt(&result) && file.state != FileState::Partial {
+            check = store.check_tables(true);
+        }
+        if let Err(Error::StoreCorrupt(_)) = check {
+            store.is_damaged.set(true);
+            self.salvage_store()?;
+            result = read(self.get_store()?);
+        }
+        if !is_corrupt(&result) {
+            return result;
+        }
         if !matches!(file.state, FileState::Local | FileState::Due) {
             self.delete_file(file)?;
             return Err(Error::AttachmentAbsent(file.hash));
         }
-        self.set_file_state(file, FileState::Damaged)?;
+        // A salvage has marked the file itself.
+        if self.find_whole_file(file.hash)?.is_some() {
+            check?;
+            self.set_file_state(file, FileState::Damaged)?;
+        }
         Err(Error::AttachmentDamaged(file.hash))
     }
 

@@ -167,6 +167,7 @@ impl Attachments {
             let store = self.get_store()?;
             let hashes = [
                 store.list_released_files()?,
+                store.list_files(FileState::Damaged, usize::MAX)?,
                 store.list_files(FileState::AddedAgain, usize::MAX)?,
                 store.list_files(FileState::Uploaded, usize::MAX)?,
             ];
@@ -195,7 +196,7 @@ impl Attachments {
                 return Ok(());
             }
         };
-        for hash in missing_hashes {
+        for &hash in &missing_hashes {
             match self.find_file(hash)? {
                 Some(file) if matches!(file.state, FileState::Uploaded | FileState::AddedAgain) => {
                     self.set_file_state(file, FileState::Due)?;
@@ -206,7 +207,16 @@ impl Attachments {
             }
         }
         let unchecked = &mut self.uploads.unchecked_hashes;
-        unchecked.truncate(unchecked.len().saturating_sub(ATTACHMENT_CHECK_COUNT_MAX));
+        let checked =
+            unchecked.split_off(unchecked.len().saturating_sub(ATTACHMENT_CHECK_COUNT_MAX));
+        // Another device has uploaded these, so they can be downloaded.
+        for hash in checked.into_iter().filter(|hash| !missing_hashes.contains(hash)) {
+            if let Some(file) =
+                self.find_file(hash)?.filter(|file| file.state == FileState::Damaged)
+            {
+                self.delete_file(file)?;
+            }
+        }
         Ok(())
     }
 

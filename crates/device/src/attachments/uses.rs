@@ -53,11 +53,17 @@ impl Attachments {
     }
 
     pub fn load_proofs(
-        &self,
+        &mut self,
         first_id: MutationId,
         last_id: MutationId,
     ) -> Result<Vec<AttachmentProof>, Error> {
-        self.read_proofs(|store| store.load_proofs(first_id, last_id))
+        let read = |store: &AttachmentStore| store.load_proofs(first_id, last_id);
+        let proofs = self.read_proofs(read)?;
+        if !self.store.as_ref().is_some_and(|store| store.is_damaged.get()) {
+            return Ok(proofs);
+        }
+        self.salvage_store()?;
+        self.read_proofs(read)
     }
 
     /// The encoded size of the proofs of each write that has any.

@@ -428,10 +428,12 @@ impl AttachmentStore {
         self.query_hashes(&sql, [])
     }
 
-    /// Marks the files that the server has and that a write still needs, each with a use of no write.
+    /// Marks the files that the server may have and that a write still needs, each with a use of no write.
+    /// A downloaded file is `due` from the acceptance of a write that names it until a node confirms it.
     pub fn defer_erasures(&self) -> Result<(), Error> {
         let sql = format!(
-            "INSERT OR IGNORE INTO uses SELECT 0, hash, 'erased', x'' FROM files WHERE {IS_ERASABLE} AND {IS_PINNED}"
+            "INSERT OR IGNORE INTO uses SELECT 0, hash, 'erased', x'' FROM files
+            WHERE state = 'due' OR {IS_ERASABLE} AND {IS_PINNED}"
         );
         self.execute(&sql, []).map(drop)
     }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use muster_protocol::DeviceId;
 
+use super::directory::delete_database;
 use super::encryption::{EncryptionKey, KEY_SUFFIX, unlock_unconverted_store};
 use super::{AttachmentStore, ConfirmedStore, Queue, QueueState};
 use crate::Error;
@@ -96,37 +97,6 @@ pub fn delete_encrypted_store(
     ]
     .into_iter()
     .try_for_each(|database| delete_database(store_path, database))
-}
-
-/// Deletes the file with the suffix `database`, and its logs.
-pub(super) fn delete_database(store_path: &Path, database: &str) -> Result<(), Error> {
-    for suffix in ["-journal", "-wal", ""] {
-        let path = append_suffix(store_path, &format!("{database}{suffix}"));
-        if let Err(error) = std::fs::remove_file(&path)
-            && error.kind() != std::io::ErrorKind::NotFound
-        {
-            return Err(Error::Store(format!("cannot delete {}: {error}", path.display())));
-        }
-    }
-    Ok(())
-}
-
-/// Renames the closed database with the suffix `replacement`, and returns after the fsync of its directory.
-pub(super) fn replace_database(
-    store_path: &Path,
-    database: &str,
-    replacement: &str,
-) -> Result<(), Error> {
-    let path = append_suffix(store_path, database);
-    std::fs::rename(append_suffix(store_path, replacement), &path)
-        .and_then(|()| {
-            if cfg!(unix) {
-                std::fs::File::open(path.with_file_name("."))?.sync_all()
-            } else {
-                Ok(())
-            }
-        })
-        .map_err(|error| Error::Store(format!("cannot replace {}: {error}", path.display())))
 }
 
 /// Like [`ConfirmedStore::open`], but replaces a file that stays unreadable while `queue` can be read,

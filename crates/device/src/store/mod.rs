@@ -7,6 +7,7 @@ mod confirmed;
 mod copies;
 mod damage;
 mod definitions;
+mod directory;
 mod earlier_claims;
 pub mod encryption;
 mod entries;
@@ -38,6 +39,7 @@ use std::time::Duration;
 pub(crate) use attachments::{AttachmentStore, FileId, FileRecord, FileState, UseState};
 pub(crate) use confirmed::*;
 pub(crate) use definitions::format_retired_key;
+pub use directory::{Directory, set_directory};
 pub(crate) use eviction::{Download, EvictionScope};
 pub(crate) use files::{
     ATTACHMENTS_SUFFIX, RESERVE_SUFFIX, append_suffix, open_readable_confirmed_store,

@@ -11,7 +11,7 @@ const RETRY_DELAY_MS = 10;
 export const STORE_FILE_NAMES = [
   'receipts-v1',
   'store-key',
-  ...['store', 'store-confirmed', 'store-attachments'].flatMap((name) =>
+  ...['store', 'store-confirmed', 'store-attachments', 'store-salvage'].flatMap((name) =>
     ['', '-wal', '-journal'].map((suffix) => name + suffix),
   ),
   'store-reserve',

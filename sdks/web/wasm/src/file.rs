@@ -20,7 +20,7 @@ const FULL_DISK_ERROR_NAMES: [&str; 2] = ["QuotaExceededError", "NS_ERROR_FILE_N
 /// Invariant: the content is that of `handle` with `writes` applied, and those do not overlap. So
 /// writes that the browser refuses stay, and are still read.
 pub struct File {
-    handle: Handle,
+    pub handle: Handle,
     /// It is below `writes`, so that combined writes are encrypted together.
     cipher: Option<FileCipher>,
     is_buffered: bool,
@@ -159,7 +159,8 @@ impl File {
     }
 }
 
-struct Handle(FileSystemSyncAccessHandle);
+/// The stored bytes, which may be ciphertext.
+pub struct Handle(FileSystemSyncAccessHandle);
 
 impl RandomAccess for Handle {
     type Error = VfsError;

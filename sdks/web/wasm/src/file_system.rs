@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
 use std::rc::Rc;
 
-use muster_device::Error;
 use muster_device::encryption::{
     ENCRYPTED_SUFFIXES, EncryptionKey, StoreFiles, check_subject, convert_store, find_store_key,
 };
+use muster_device::{Directory, Error, set_directory};
 use sqlite_wasm_rs::WasmOsCallback;
 use sqlite_wasm_rs::vfs::{
     AccessMode, LockLevel, OpenOptions, OpenRequest, OpenedFile, SQLiteIoMethods, SQLiteVfs,
@@ -17,10 +19,14 @@ use wasm_bindgen::prelude::*;
 use web_sys::FileSystemSyncAccessHandle;
 
 use crate::file::File;
+use crate::replacement::{commit_replacement, finish_replacement};
 
 /// The device's confirmed data. A failed write to its queue must stay failed, so that is unbuffered.
 const BUFFERED_PREFIX: &str = "store-confirmed";
 const CACHED_NAME: &str = "store-confirmed-wal";
+const ATTACHMENTS_NAME: &str = "store-attachments";
+/// The database that is to replace a damaged one of attachments, whose ciphers it has.
+const SALVAGE_NAME: &str = "store-salvage";
 
 /// Proves that OPFS is SQLite's default VFS. Until then the default is in memory.
 ///
@@ -47,6 +53,7 @@ impl FileSystem {
         #[allow(unsafe_code)]
         let registration = unsafe { register_vfs::<Self, Self>("opfs", file_system.clone(), true) };
         registration?.into_raw();
+        set_directory(file_system.clone());
         Ok(file_system)
     }
 
@@ -65,6 +72,11 @@ impl FileSystem {
         token: Option<&str>,
     ) -> Result<(), Error> {
         let (key, previous_key) = (key.as_ref(), previous_key.as_ref());
+        // A conversion would omit what an interrupted salvage has left.
+        for suffix in ["", "-wal", "-journal"] {
+            let name = format!("{SALVAGE_NAME}{suffix}");
+            self.empty_file(&name).map_err(|error| convert_error(&name, error))?;
+        }
         let stored_key = find_store_key(self, key, previous_key)?;
         if let Some(token) = token.filter(|_| stored_key != key) {
             self.set_ciphers(stored_key)?;
@@ -77,10 +89,11 @@ impl FileSystem {
 
     fn set_ciphers(&self, key: Option<&EncryptionKey>) -> Result<(), Error> {
         for (index, suffix) in ENCRYPTED_SUFFIXES.into_iter().enumerate() {
-            self.update_file(suffix, |file| {
-                file.set_cipher(key.map(|key| key.create_cipher(index)));
-                Ok(())
-            })?;
+            let name = format!("store{suffix}");
+            for name in [name.replace(ATTACHMENTS_NAME, SALVAGE_NAME), name] {
+                let file = self.get_file(&name).map_err(|error| convert_error(&name, error))?;
+                file.borrow_mut().set_cipher(key.map(|key| key.create_cipher(index)));
+            }
         }
         Ok(())
     }
@@ -90,17 +103,61 @@ impl FileSystem {
         suffix: &str,
         update: impl FnOnce(&mut File) -> VfsResult<T>,
     ) -> Result<T, Error> {
-        let file = self.get_file(&format!("store{suffix}"));
-        file.and_then(|file| update(&mut file.borrow_mut())).map_err(|error| match error.code() {
-            VfsErrorCode::Full => Error::StoreFull,
-            _ => Error::Store(format!("cannot access store{suffix} for its encryption: {error:?}")),
-        })
+        let name = format!("store{suffix}");
+        let result = self.get_file(&name).and_then(|file| update(&mut file.borrow_mut()));
+        result.map_err(|error| convert_error(&name, error))
+    }
+
+    /// It precedes each use of the file `name`, because a failure can have interrupted its replacement.
+    fn finish_salvage(&self, name: &str) -> VfsResult<()> {
+        if ![SALVAGE_NAME, ATTACHMENTS_NAME].contains(&name) {
+            return Ok(());
+        }
+        let (source, target) = (self.get_file(SALVAGE_NAME)?, self.get_file(ATTACHMENTS_NAME)?);
+        finish_replacement(&mut source.borrow_mut(), &mut target.borrow_mut())
+    }
+
+    /// It does not flush a file that is empty already.
+    fn empty_file(&self, name: &str) -> VfsResult<()> {
+        self.finish_salvage(name)?;
+        match Self::access(self, name, AccessMode::Exists)? {
+            true => <Self as VfsStore>::delete_file(self, name, true),
+            false => Ok(()),
+        }
     }
 
     fn get_file(&self, name: &str) -> VfsResult<&Rc<RefCell<File>>> {
         self.0.get(name).ok_or_else(|| {
             VfsError::new(VfsErrorCode::CantOpen, format!("no file {name:?} is acquired").into())
         })
+    }
+}
+
+fn convert_error(name: &str, error: VfsError) -> Error {
+    match error.code() {
+        VfsErrorCode::Full => Error::StoreFull,
+        _ => Error::Store(format!("cannot access the file {name}: {error:?}")),
+    }
+}
+
+fn convert_to_io_error(error: VfsError) -> io::Error {
+    io::Error::other(format!("{error:?}"))
+}
+
+impl Directory for FileSystem {
+    fn has_file(&self, path: &Path) -> io::Result<bool> {
+        Self::access(self, &path.to_string_lossy(), AccessMode::Exists).map_err(convert_to_io_error)
+    }
+
+    fn delete_file(&self, path: &Path) -> io::Result<()> {
+        self.empty_file(&path.to_string_lossy()).map_err(convert_to_io_error)
+    }
+
+    fn replace_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        assert_eq!([source, target], [SALVAGE_NAME, ATTACHMENTS_NAME].map(Path::new));
+        (self.get_file(SALVAGE_NAME).and_then(|file| commit_replacement(&mut file.borrow_mut())))
+            .and_then(|()| self.finish_salvage(SALVAGE_NAME))
+            .map_err(convert_to_io_error)
     }
 }
 
@@ -137,6 +194,7 @@ impl VfsStore for FileSystem {
     /// SQLite is built to keep its temporary files, which have no name, in memory.
     fn open_file(data: &Self, request: OpenRequest<'_>) -> VfsResult<OpenedFile<OpenFile>> {
         let name = request.filename.map_or("", |name| name.path());
+        data.finish_salvage(name)?;
         let database = name.strip_suffix("-wal").and_then(|prefix| data.0.get(prefix));
         let file = OpenFile(data.get_file(name)?.clone(), database.cloned());
         Ok(OpenedFile { file, access: request.options.access() })

@@ -4,6 +4,7 @@
 
 mod file;
 mod file_system;
+mod replacement;
 
 use std::time::Duration;
 

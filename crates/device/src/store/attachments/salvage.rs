@@ -12,18 +12,20 @@ use muster_protocol::{
 use rusqlite::params_from_iter;
 use rusqlite::types::Value::{Blob, Integer, Null, Text};
 
-use super::{AttachmentStore, FORMAT, FileId, FileState, PAGE_SIZE, UseState};
+use super::{AttachmentStore, FORMAT, FileId, FileState, IS_PINNED, PAGE_SIZE, UseState};
 use crate::store::damage::{check_integrity, ignore_corruption};
-use crate::store::files::{ATTACHMENTS_SUFFIX, SALVAGE_SUFFIX, delete_database, replace_database};
+use crate::store::directory::{delete_database, has_log, replace_database};
+use crate::store::files::{ATTACHMENTS_SUFFIX, SALVAGE_SUFFIX};
 use crate::store::raw_file::RawFile;
 use crate::store::raw_records::{Record, scan_records};
 use crate::store::{append_suffix, open_connection, read_version};
 use crate::{Error, MutationId};
 
-/// The others can be downloaded again, and their copies could exceed the disk.
+const ONLY_COPY_STATES: &str = "('local', 'due')";
+
 fn is_salvaged(state: &str) -> bool {
     use FileState::*;
-    matches!(FileState::parse_name(state), Ok(Local | Due | Uploaded | AddedAgain | Damaged))
+    FileState::parse_name(state).is_ok_and(|state| !matches!(state, Draft | Deleted | Partial))
 }
 
 impl AttachmentStore {
@@ -34,10 +36,6 @@ impl AttachmentStore {
         checks_chunks: bool,
     ) -> Result<(Option<Self>, Option<Error>), Error> {
         let open = || Self::open_existing(&append_suffix(store_path, ATTACHMENTS_SUFFIX));
-        // A browser has no spare file.
-        if cfg!(target_arch = "wasm32") {
-            return Ok((open()?, None));
-        }
         let store = open();
         let check = store.as_ref().map_err(Error::clone);
         let Err(damage @ Error::StoreCorrupt(_)) = check
@@ -48,7 +46,7 @@ impl AttachmentStore {
         // That moves the WAL into the file.
         drop(store);
         // After a failure, as on a full disk, the next opening tries again.
-        let _ = salvage_database(store_path);
+        let _ = salvage_database(store_path, true).or_else(|_| salvage_database(store_path, false));
         delete_database(store_path, SALVAGE_SUFFIX)?;
         Ok((open()?, Some(damage)))
     }
@@ -60,7 +58,7 @@ impl AttachmentStore {
         }
         check_integrity(&self.connection, Some("files"))?;
         check_integrity(&self.connection, Some("uses"))?;
-        match self.list_incomplete_files()?.len() {
+        match self.list_incomplete_files(ONLY_COPY_STATES)?.len() {
             0 => Ok(()),
             count => {
                 Err(Error::from_corruption(format!("{count} unsent attachments lack a chunk")))
@@ -68,16 +66,22 @@ impl AttachmentStore {
         }
     }
 
-    /// Those that no node has confirmed.
-    fn list_incomplete_files(&self) -> Result<Vec<FileId>, Error> {
-        let sql = "SELECT id, size, (SELECT count(digest) FROM chunks WHERE file_id = id) FROM files WHERE state IN ('local', 'due')";
-        let rows = self.query_rows::<(FileId, u64, u32)>(sql, [])?.into_iter();
+    /// `states` is a SQL list.
+    fn list_incomplete_files(&self, states: &str) -> Result<Vec<FileId>, Error> {
+        let sql = format!(
+            "SELECT id, size, (SELECT count(digest) FROM chunks WHERE file_id = id) FROM files WHERE state IN {states}"
+        );
+        let rows = self.query_rows::<(FileId, u64, u32)>(&sql, [])?.into_iter();
         Ok(rows.filter(|&(_, size, count)| count != count_chunks(size)).map(|row| row.0).collect())
     }
 
     /// Inserts the rows of `files` and `uses`, and those that only an index still has. Returns the ids of
     /// the inserted files, and the uses that have lost their proofs.
-    fn copy_rows(&self, file: &RawFile) -> Result<(BTreeSet<FileId>, BTreeSet<Use>), Error> {
+    fn copy_rows(
+        &self,
+        file: &RawFile,
+        keeps_cache: bool,
+    ) -> Result<(BTreeSet<FileId>, BTreeSet<Use>), Error> {
         let (mut indexed_files, mut lost_uses) = (BTreeMap::new(), BTreeSet::new());
         scan_records::<{ PAGE_SIZE as usize }>(file, |Record { rowid, mut values }| {
             let sql = match (rowid, &values[..]) {
@@ -113,6 +117,10 @@ impl AttachmentStore {
         }
         for key in self.query_rows("SELECT mutation_id, hash FROM uses", [])? {
             lost_uses.remove(&key);
+        }
+        if !keeps_cache {
+            let sql = format!("DELETE FROM files WHERE state = 'downloaded' AND NOT {IS_PINNED}");
+            self.execute_statement(&sql, [])?;
         }
         let ids = self.query_rows("SELECT id FROM files", [])?.into_iter().map(|(id,)| id);
         Ok((ids.collect(), lost_uses))
@@ -170,12 +178,12 @@ fn has_cached_file(file: &RawFile) -> Result<bool, Error> {
 /// The primary key of a row of `uses`.
 type Use = (MutationId, [u8; 32]);
 
-/// Changes nothing but the file with [`SALVAGE_SUFFIX`] unless it succeeds.
-fn salvage_database(store_path: &Path) -> Result<(), Error> {
+/// Changes nothing but the file with [`SALVAGE_SUFFIX`] unless it succeeds. Without `keeps_cache`, it needs
+/// no space for the downloaded files that no write names.
+fn salvage_database(store_path: &Path, keeps_cache: bool) -> Result<(), Error> {
     // The file lacks the pages of a WAL that could not be copied, and the new one must not get them.
-    let has_log = |suffix| append_suffix(store_path, &format!("{suffix}-wal")).exists();
     let refuse = |reason| Err(Error::from_corruption(reason));
-    if has_log(ATTACHMENTS_SUFFIX) {
+    if has_log(store_path, ATTACHMENTS_SUFFIX)? {
         return refuse("its WAL is not copied");
     }
     delete_database(store_path, SALVAGE_SUFFIX)?;
@@ -183,7 +191,7 @@ fn salvage_database(store_path: &Path) -> Result<(), Error> {
         let connection = open_connection(&append_suffix(store_path, ATTACHMENTS_SUFFIX))?;
         let file = RawFile::new(&connection)?;
         let store = AttachmentStore::create(&append_suffix(store_path, SALVAGE_SUFFIX))?;
-        let (ids, lost_uses) = store.run_transaction(|| store.copy_rows(&file))?;
+        let (ids, lost_uses) = store.run_transaction(|| store.copy_rows(&file, keeps_cache))?;
         // A file without any record may have another key, or be another program's.
         if read_version(&connection, &FORMAT).is_err() && ids.is_empty() && !has_cached_file(&file)?
         {
@@ -192,13 +200,16 @@ fn salvage_database(store_path: &Path) -> Result<(), Error> {
         store.copy_chunks(&file, &ids)?;
         store.run_durable_transaction(|| {
             store.restore_hashes()?;
-            for id in store.list_incomplete_files()? {
+            for id in store.list_incomplete_files(ONLY_COPY_STATES)? {
                 store.set_file_state(id, FileState::Damaged)?;
+            }
+            for id in store.list_incomplete_files("('uploaded', 'downloaded', 'added_again')")? {
+                store.delete_file(id)?;
             }
             lost_uses.into_iter().try_for_each(|key| store.restore_use(key))
         })?;
     }
-    if has_log(SALVAGE_SUFFIX) {
+    if has_log(store_path, SALVAGE_SUFFIX)? {
         return refuse("the WAL of its copy is not copied");
     }
     replace_database(store_path, ATTACHMENTS_SUFFIX, SALVAGE_SUFFIX)
