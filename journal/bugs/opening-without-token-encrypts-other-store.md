@@ -14,4 +14,10 @@ then gets `wrong_encryption_key`. Nothing is deleted: an opening with the second
 | Keep the key in `STORE-key` until then | A disk keeps overwritten blocks, so that would reveal the key for good. |
 | Decrypt the store again at a later `subject_mismatch` | It helps only if the second user passes a token, and no crash intervenes. Not built. |
 
+**Attempt.** The refusal was built. The reproducer then holds, and `encryption_and_a_change_of_key_survive_kills_and_leave_no_plaintext` fails, because
+its owner adds a key without a token, as the manual of 0.4.0 allows. It was removed.
+
+**No fix keeps both promises.** That owner's opening and the other user's have the same inputs. The first must make the store unreadable
+without the key, and the second must leave it readable with a token, which a device cannot verify.
+
 **Test.** `opening_without_token_encrypts_store_of_other_user.py` is expected to fail.
