@@ -4,7 +4,17 @@ import os
 import signal
 import time
 
-from clients_finds_support import QUERIES, SCHEMA, add_file, add_photo, download_file, get_file_state, read_file, start_application, wait_for_uploads
+from clients_finds_support import (
+    QUERIES,
+    SCHEMA,
+    add_file,
+    add_photo,
+    download_file,
+    get_file_state,
+    read_file,
+    start_application,
+    wait_for_uploads,
+)
 from harness import poll_until, require_promise, run_cases, wait_until
 from offline_support import SmallDisk
 
