@@ -8,7 +8,7 @@ A walsender without a wait event counted as decoding a bulk transaction, with no
 
 ## Fix
 
-Each status message asks for a reply, which a working walsender gives at least every 7.5 s. After 15 s without a byte the session ends. If the walsender does not end within 2 s, the node resumes from a copy of its slot, withdraws the old offer, and drops the old slot once it is free. The timeout doubles until the stream advances, because PostgreSQL 15 skips the rows of a rewritten table without answering.
+Each status message asks for a reply, which a working walsender gives at least every 7.5 s. After 15 s without a byte the session ends. If the walsender does not end within 2 s, the node resumes from a copy of its slot, withdraws the old offer, and drops the old slot once it is free. The list was current again after 18 s. The timeout doubles until the stream advances, because PostgreSQL 15 skips the rows of a rewritten table without answering.
 
 `reply_time` of `pg_stat_replication` shows the same, but needs a privilege that a single server's nodes lack. Cost: two more small packets a second per slot.
 

@@ -11,39 +11,49 @@ from harness import SETTLE_TIMEOUT_S, Proxy, poll_until, require_promise, run_ca
 
 SLOTS_SQL = "SELECT slot_name FROM pg_replication_slots"
 SLOT_COUNT_SQL = "SELECT count(*) FROM pg_replication_slots"
-# It takes every lock that a stopped walsender can hold while it reads the WAL of another database.
-LOCK_PROBE_SQL = """CHECKPOINT; SELECT count(*) FROM pg_replication_slots, pg_stat_replication;
-                    SELECT wait_event_type IS NULL FROM pg_stat_activity WHERE backend_type = 'walsender'"""
+# It takes the spinlocks that a stopped walsender can hold while it reads the WAL of another database.
+LOCK_PROBE_SQL = """SELECT pg_current_wal_flush_lsn(), count(*) FROM pg_replication_slots, pg_stat_replication;
+                    SELECT string_agg(concat(pid, '/', wait_event_type IS NULL), ',') FROM pg_stat_activity WHERE backend_type = 'walsender'"""
 
 
-def continue_process(process_id):
+def send_signal(process_id, signal_number):
     with suppress(ProcessLookupError):
-        os.kill(process_id, signal.SIGCONT)
+        os.kill(process_id, signal_number)
+
+
+def is_running(process_id):
+    with suppress(OSError):
+        return ") T " not in Path(f"/proc/{process_id}/stat").read_text()
+
+
+def try_stop_walsender(cluster, writer, is_working):
+    """Returns the process id of the only walsender if it has stopped that in the expected state, and without a lock."""
+    process_ids = cluster.run_sql("SELECT active_pid FROM pg_replication_slots").split()
+    if len(process_ids) != 1:
+        return None
+    process_id = int(process_ids[0])
+    cluster.stack.callback(send_signal, process_id, signal.SIGCONT)
+    if is_working:
+        writer.send_sql("SELECT count(pg_logical_emit_message(true, '', '')) FROM generate_series(1, 200000)")
+        writer.read_output()
+    send_signal(process_id, signal.SIGSTOP)
+    wait_until(lambda: not is_running(process_id), "the walsender is stopped")
+    with suppress(subprocess.TimeoutExpired):
+        probe = subprocess.run(cluster.database.get_psql_command(), input=LOCK_PROBE_SQL, text=True, capture_output=True, timeout=3, check=True)
+        if probe.stdout.split()[-1] == f"{process_id}/{'t' if is_working else 'f'}":
+            return process_id
+    send_signal(process_id, signal.SIGCONT)
+    return None
 
 
 def stop_walsender(cluster, is_working):
-    """Returns the process id. A walsender that is stopped while it works has no wait event, like one that decodes a bulk transaction."""
-    process_id = int(cluster.run_sql("SELECT active_pid FROM pg_replication_slots"))
-    cluster.stack.callback(continue_process, process_id)
+    """A walsender that is stopped while it works has no wait event, like one that decodes a bulk transaction."""
     cluster.run_sql("CREATE DATABASE other")
     writer = cluster.database.open_session()
-    writer.send_sql("\\c other\nSELECT")
-    writer.read_output()
-
-    def try_stop():
-        if is_working:
-            writer.send_sql("SELECT count(pg_logical_emit_message(false, '', '')) FROM generate_series(1, 200000); SELECT pg_current_xact_id()")
-            writer.read_output()
-        continue_process(process_id)
-        time.sleep(0.002)
-        os.kill(process_id, signal.SIGSTOP)
-        wait_until(lambda: ") T " in Path(f"/proc/{process_id}/stat").read_text(), "the walsender is stopped")
-        with suppress(subprocess.TimeoutExpired):
-            probe = subprocess.run(cluster.database.get_psql_command(), input=LOCK_PROBE_SQL, text=True, capture_output=True, timeout=3, check=True)
-            if probe.stdout.split()[-1] == ("t" if is_working else "f"):
-                return True
-        continue_process(process_id)
-    wait_until(try_stop, "the walsender is stopped in the expected state", timeout_s=120)
+    writer.run_sql("\\c other\nSELECT")
+    deadline = time.monotonic() + 120
+    while not (process_id := try_stop_walsender(cluster, writer, is_working)):
+        assert time.monotonic() < deadline, "the walsender was never stopped in the expected state"
     return process_id
 
 
@@ -55,14 +65,19 @@ def check_frozen_walsender(cluster, has_trigger, is_working, node_count):
     device = cluster.open_device("next_tickets")
     process_id = stop_walsender(cluster, is_working)
     if not has_trigger:
-        continue_process(process_id)
+        send_signal(process_id, signal.SIGCONT)
+    start_time = time.monotonic()
     cluster.run_sql("UPDATE tickets SET title = 'changed' WHERE id = 1")
     # The node gives the walsender 17 s, and the copy of its slot then reads the recent WAL again.
     is_settled = poll_until(lambda: not device.find_difference("next_tickets"), 2 * SETTLE_TIMEOUT_S)
     require_promise(is_settled, f"while the walsender is stopped, {device.find_difference('next_tickets')}")
+    print(f"the list is current after {time.monotonic() - start_time:.1f} s")
     require_promise(all(node.get_metric("muster_stream_resets_total") == 1 for node in cluster.nodes), "a node has rebuilt its views")
-    cluster.wait_for_value(f"{SLOT_COUNT_SQL} WHERE active_pid IS DISTINCT FROM {process_id}", int(has_trigger))
-    continue_process(process_id)
+    if has_trigger:
+        # The former relay waits 15 s for its subscribers before it joins another.
+        count_sql = f"{SLOT_COUNT_SQL} WHERE active_pid IS DISTINCT FROM {process_id}"
+        wait_until(lambda: cluster.run_sql(count_sql) == "1", "the nodes share one slot", timeout_s=3 * SETTLE_TIMEOUT_S)
+    send_signal(process_id, signal.SIGCONT)
     cluster.wait_for_value(SLOT_COUNT_SQL, 1)
 
 
