@@ -25,11 +25,12 @@ Under a role, the statement runs as that role if this reads the views' tables as
 
 ## Cost
 
-One more prepared statement per re-executed query in the check. A query that fails runs twice. Four new refusals, which the manual lists.
+One more prepared statement per re-executed query in the check. A query that fails runs twice. Four new refusals, which the manual lists. Of 25 ordinary queries that a model wrote to provoke them, and that the check had accepted, it refuses two:
+a sum with the joined table in the condition of a recursive part, and a function with a product on the optional side of a lateral join.
 
 ## What remains
 
 A prefilter has every chain of equalities whose SQL is known. If the chain that restricts a table passes through a recursive query, and an unrelated one reaches a claim too, it can admit another tenant's row.
 Two runs take longer than one, so a device that measures them could learn that some row has failed the first.
 
-Tests: `early_evaluation_cases.py` has 67 accepted forms and 5 refused ones.
+Tests: `early_evaluation_cases.py` has 69 accepted forms and 6 refused ones.

@@ -28,6 +28,8 @@ Separate parts run a WITH query's AFTER triggers too early, and a row's text mee
 | Always run one statement | Not built. Release 0.4.0 documents that the rest's policies see the change, and applications with policies on a child table rely on that. |
 | Run one statement where the catalogs show that it can differ | Chosen. It exists only in the dynamic form, so the ordinary mutation's function is unchanged. |
 
+A combined insert of an order and a line takes 1.8 to 1.9 ms of PostgreSQL's CPU time, and a separate one 0.06 to 0.24 ms (three backlogs of 500 each, on a busy machine).
+
 PostgreSQL completes every WITH query that changes rows, so a failed guard can stop the rest only by an error. A role may call no function of the `muster` schema, so the statement
 raises it by parsing a text with a random marker and the row counts. A device cannot forge that marker through an argument.
 

@@ -33,6 +33,7 @@ CREATE VIEW prices WITH (security_barrier) AS SELECT project_id, amount / quanti
 CREATE VIEW own_documents AS SELECT * FROM documents WHERE owner_id = {TENANT} AND amount * 2 > 4;
 CREATE VIEW matching_documents AS SELECT * FROM documents WHERE '7' ~ code;
 CREATE FUNCTION list_large_items() RETURNS SETOF items STABLE LANGUAGE sql AS 'SELECT * FROM items WHERE amount * 2 > 10';
+CREATE FUNCTION list_doubled(factor int) RETURNS TABLE (owner_id int, value int) STABLE STRICT LANGUAGE sql AS 'SELECT owner_id, amount * factor FROM documents';
 CREATE ROLE viewer;
 GRANT SELECT ON ALL TABLES IN SCHEMA public TO authenticated;
 GRANT SELECT ON projects, boards, large_items, prices, wide_items TO viewer;
@@ -44,6 +45,7 @@ link: boards.id -> items.project_id
 link: items.id -> notes.item_id, items.parent_id"""
 POISON_SQL = """
 UPDATE items SET quantity = 0, amount = 2147483647, code = '(', tags = '1' FROM projects WHERE projects.id = project_id AND owner_id = 2;
+UPDATE projects SET data = '1' WHERE owner_id = 2;
 UPDATE documents SET amount = 2147483647, code = '(' WHERE owner_id = 2;
 INSERT INTO notes SELECT 100 + id, id FROM items WHERE quantity = 0"""
 CLAIMS = {"owner_id": 1, "owner_ids": [1, 3], "team": "team1", "position": "member"}
@@ -75,6 +77,8 @@ OTHER_QUERIES = [
         UNION SELECT -i.id FROM projects p JOIN large_items i ON project_id = p.id WHERE reviewer_id = :auth_owner_id""",
     f"SELECT p.owner_id + count(*)::int AS value FROM projects p JOIN large_items ON project_id = p.id WHERE {OWN} GROUP BY p.id",
     TREE_SQL.format("wide_items"),
+    TREE_SQL.format("items").replace("id AS value FROM tree", "value FROM tree, generate_series(id, id + 1) AS value"),
+    "SELECT p.owner_id + count(*)::int AS value FROM projects p, jsonb_object_keys(data) WHERE owner_id = ANY (:auth_owner_ids) GROUP BY p.id",
 ]
 ROLE_QUERIES = [f"-- policies of: {role}\nSELECT {value} AS value FROM {table} p JOIN {view} i ON i.project_id = p.id{condition}"
                 for role, (table, condition), (view, value) in [
@@ -85,6 +89,7 @@ ROLE_QUERIES = [f"-- policies of: {role}\nSELECT {value} AS value FROM {table} p
 REFUSED_QUERIES = [
     ("no chain of equalities", TREE_SQL.format("large_items")),
     ("a function reads that table", f"SELECT i.id FROM projects p JOIN list_large_items() i ON project_id = p.id WHERE {OWN}"),
+    ("a function reads that table", f"SELECT value FROM list_doubled(2) WHERE {OWN}"),
     ("the query has both policies", "-- policies of: viewer\nSELECT i.id FROM boards p JOIN large_items i ON project_id = p.id"),
     ("key or row type", f"SELECT i.id, i.code FROM project_list p JOIN items i ON project_id = p.id AND amount * 2 > 10 WHERE {OWN} GROUP BY i.id"),
     ("before a join has excluded it", f"""SELECT i.id FROM project_list p JOIN items i ON project_id = p.id AND amount / quantity > 1
@@ -130,7 +135,7 @@ def unguarded_queries_are_refused(cluster, has_trigger):
     cluster.start_database(SCHEMA)
     for cause, sql in REFUSED_QUERIES * has_trigger:
         refusal = str(try_deployment(cluster, {"items": sql}, {}))
-        require_promise("could fail on a row of public.items" in refusal and cause in refusal, f"{sql} gives {refusal}")
+        require_promise("could fail on a row of public." in refusal and cause in refusal, f"{sql} gives {refusal}")
 
 
 run_cases(joins_are_guarded, other_forms_are_guarded, unguarded_queries_are_refused)

@@ -303,8 +303,15 @@ impl<'t> Translator<'_, 't> {
         block: &mut Block,
     ) -> Result<Option<Vec<Value>>> {
         let body = self.enter_statement(call, scope, block, &[], |_| call.is_true("funcretset"))?;
-        body.map(|(statement, context)| self.add_query(statement, None, &context, block))
-            .transpose()
+        let Some((statement, context)) = body else { return Ok(None) };
+        let (conjunct_count, start) = (block.conjuncts.len(), self.get_start());
+        let columns = self.add_query(statement, None, &context, block)?;
+        // PostgreSQL does not inline every such function, so a condition around the call may not reach its scans.
+        self.expose_marked_failures(&Value::combine(&columns), scope);
+        if !self.has_claim_on_rows(&block.conjuncts[conjunct_count..]) {
+            self.separate_subquery(start);
+        }
+        Ok(Some(columns))
     }
 
     /// The condition of a SQL function that only returns one. `None` for any other `call`.

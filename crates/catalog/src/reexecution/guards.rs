@@ -63,6 +63,8 @@ pub(super) struct Failure {
     is_early: bool,
     /// PostgreSQL can evaluate it before an equality of its own table with a claim.
     precedes_claim: bool,
+    /// It is in a lateral item, which gets a row only after all conditions of that row's scan.
+    follows_scan: bool,
 }
 
 #[derive(Default)]
@@ -269,11 +271,13 @@ impl<'t> Translator<'_, 't> {
         let mut value = Value::combine(columns);
         self.expose_marked_failures(&value, scope);
         self.move_failures_outward(start, &mut value, &[]);
+        let failure_count = self.guards.failures.len();
         self.expose_early_column(&value, scope);
+        self.guards.failures[failure_count..].iter_mut().for_each(|item| item.follows_scan = true);
     }
 
     /// Replaces the relations of `value` that follow `start` by the outer ones that their subquery reads. It gets the `further` failures too.
-    fn move_failures_outward(&self, start: Start, value: &mut Value, further: &[Failure]) {
+    pub fn move_failures_outward(&self, start: Start, value: &mut Value, further: &[Failure]) {
         let is_outer = |relation: &usize| *relation < start.0;
         let outer_relations = BTreeSet::from_iter(
             self.guards.read_relations[start.2..].iter().copied().filter(is_outer),
@@ -287,6 +291,7 @@ impl<'t> Translator<'_, 't> {
                 relation,
                 is_early: false,
                 precedes_claim: false,
+                follows_scan: false,
                 ..failure.clone()
             }));
         }
@@ -455,6 +460,7 @@ impl<'t> Translator<'_, 't> {
         self.has_role_only(&conjuncts, root)
             || (!failure.precedes_claim
                 && (self.guards.correlated_relations.contains(&failure.relation)
+                    || (failure.follows_scan && self.has_own_restriction(failure.relation, root))
                     || has_equal_column(&conjuncts, failure.relation, is_parameter)))
     }
 
@@ -497,6 +503,7 @@ impl Value {
             allows_prefilter,
             is_early: false,
             precedes_claim,
+            follows_scan: false,
         }));
     }
 }

@@ -39,7 +39,7 @@ impl<'t> Translator<'_, 't> {
             definition.is_true("cterecursive")
                 && std::ptr::eq(definition.get_field("ctequery"), query)
         });
-        let mut branches = Vec::new();
+        let (mut branches, start) = (Vec::new(), self.get_start());
         self.add_branches(root.get_field("larg"), scope, block, &mut branches)?;
         let anchor_count = branches.len();
         let mut earlier_columns = Vec::new();
@@ -72,10 +72,14 @@ impl<'t> Translator<'_, 't> {
         }
         let mut relations = BTreeMap::new();
         let indexes = 0..branches[0].columns.len();
-        let columns = Vec::from_iter(
+        let mut columns = Vec::from_iter(
             indexes.map(|index| self.merge_column(&branches, index, &mut relations)),
         );
-        if !is_recursive && !has_limit {
+        if is_recursive {
+            // PostgreSQL moves no condition into it, so an expression outside gets only its finished rows.
+            self.expose_marked_failures(&Value::combine(&columns), scope);
+            columns.iter_mut().for_each(|column| self.move_failures_outward(start, column, &[]));
+        } else if !has_limit {
             self.set_operations.push(SetOperation { columns: columns.clone(), branches });
         }
         Ok(columns)
