@@ -31,7 +31,7 @@ const SEQUENCES_SQL: &str = "
         SELECT lower(proname) AS name, lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS body,
                prorettype IN ('trigger'::regtype, 'event_trigger'::regtype)
                OR EXISTS (SELECT FROM pg_depend WHERE (refclassid, refobjid) = (own.tableoid, own.oid) AND classid <> own.tableoid) AS is_implicit
-        FROM pg_proc AS own WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('muster')),
+        FROM pg_proc AS own WHERE oid >= 16384 AND pronamespace <> pg_my_temp_schema() AND pronamespace IS DISTINCT FROM to_regnamespace('muster')),
     callers (name, is_implicit) AS (
         SELECT 'setval' COLLATE \"C\", false
         UNION SELECT routines.name, routines.is_implicit FROM callers JOIN routines ON strpos(body, callers.name) > 0)
@@ -39,6 +39,24 @@ const SEQUENCES_SQL: &str = "
     FROM pg_sequence JOIN pg_class ON oid = seqrelid
     WHERE relpersistence <> 't' AND relnamespace IS DISTINCT FROM to_regnamespace('muster') AND has_sequence_privilege(seqrelid, 'UPDATE')
       AND EXISTS (SELECT FROM callers WHERE is_implicit OR strpos(lower($1), name) > 0)";
+/// Stands in for the migration's own calls of `setval`, and locks only their sequences. One of another owner cannot get new storage,
+/// and keeps its value.
+const STAND_IN_SQL: &str = "
+    CREATE FUNCTION pg_temp.set_sequence(id regclass, value bigint, is_called boolean DEFAULT true) RETURNS bigint STRICT LANGUAGE plpgsql AS $$
+    BEGIN
+        IF pg_has_role((SELECT relowner FROM pg_class WHERE oid = id), 'USAGE') THEN
+            EXECUTE format('ALTER SEQUENCE %s INCREMENT %s', id, coalesce((SELECT seqincrement FROM pg_sequence WHERE seqrelid = id), 1));
+        ELSIF has_sequence_privilege(id, 'UPDATE') THEN
+            RETURN value;
+        END IF;
+        RETURN pg_catalog.setval(id, value, is_called);
+    END $$;
+    GRANT EXECUTE ON FUNCTION pg_temp.set_sequence TO PUBLIC";
+/// `$1` with the stand-in. It has no row unless that is needed and possible. SEQUENCES_SQL covers any call that remains.
+const REPLACEMENT_SQL: &str = r#"
+    SELECT sql FROM regexp_replace($1::text, '(?<![[:alnum:]_$."])(pg_catalog\.)?setval\s*\(', 'pg_temp.set_sequence(', 'gi') AS sql
+    WHERE sql <> $1 AND has_database_privilege(current_database(), 'TEMPORARY')
+      AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = 'setval' AND oid >= 16384)"#;
 /// Why the writes of mutation `$1` would wait. An invalid statement raises its error instead.
 const MUTATION_SQL: &str = "
     SELECT coalesce(muster.read_state($1) #>> '{change,message}', (
@@ -76,12 +94,17 @@ pub async fn try_migration(
     client.batch_execute(&format!("BEGIN; {SETTINGS_SQL}")).await?;
     let earlier = find_broken_definitions(client, &states).await?;
     client.batch_execute(&format!("ROLLBACK; BEGIN; {SETTINGS_SQL}")).await?;
+    let mut migration_sql = remove_transaction_commands(migration_sql);
+    if let Some(row) = client.query_opt(REPLACEMENT_SQL, &[&migration_sql]).await? {
+        migration_sql = row.get(0);
+        client.batch_execute(STAND_IN_SQL).await?;
+    }
     let sequences_sql: Option<String> =
         client.query_one(SEQUENCES_SQL, &[&migration_sql]).await?.get(0);
     let compare = async {
         client.batch_execute(&sequences_sql.unwrap_or_default()).await?;
         // PostgreSQL refuses a savepoint outside a transaction, and in a block each command that would end one.
-        let statements = quote_literal(&remove_transaction_commands(migration_sql));
+        let statements = quote_literal(&migration_sql);
         let block = quote_literal(&format!("BEGIN EXECUTE {statements}; END"));
         client
             .batch_execute(&format!("SAVEPOINT muster_migration; DO {block}; RESET SESSION AUTHORIZATION; RESET ROLE; RESET search_path; {SETTINGS_SQL}"))
