@@ -11,9 +11,10 @@ node has checked since the restore, and `muster.outdated_keys`, which a node's c
 would need to know the key beforehand. Refusing only after the node's check would have left the writes that come before it, or while the other shard is down.
 
 **Limits.** A `DELETE` of outdated rows is allowed, because nothing else removes them. Without `shards.toml` nothing says which rows have a key. A copy that 0.4.0 has
-separated still lists the original's keys, and has no trigger for them.
+separated gets the triggers at its next assignment or move; until then, nodes only fence the original's keys there.
 
 **Cost.** A restored shard refuses SQL writes until a node of it runs and every other shard has answered. Its tables have a row trigger until the next
-deployment, and a copy's until `muster.outdated_keys` is empty.
+deployment, and a copy's until `muster.outdated_keys` is empty. On a busy machine, an insert of 20,000 rows took 0.08 s without it, 0.45 s with
+no refused key, 0.94 s with two, and 2.1 s with 102 (medians of three).
 
 **Tests.** `restored_shard_accepts_sql_of_moved_key.py` and `outdated_key_cases.py`.

@@ -36,6 +36,7 @@ pub(super) async fn require_distinct_shards(clients: &[Client]) -> Result<(), Se
 }
 
 struct History<'a> {
+    index: usize,
     client: &'a Client,
     database_id: Uuid,
     epochs: Vec<i64>,
@@ -43,7 +44,9 @@ struct History<'a> {
 }
 
 /// `None` for a shard that is not upgraded yet.
-async fn read_history(client: &Client) -> Result<Option<History<'_>>, ServerError> {
+async fn read_history(
+    (index, client): (usize, &Client),
+) -> Result<Option<History<'_>>, ServerError> {
     let sql = "SELECT WHERE to_regclass('muster.inherited_streams') IS NULL";
     if client.query_opt(sql, &[]).await?.is_some() {
         return Ok(None);
@@ -52,6 +55,7 @@ async fn read_history(client: &Client) -> Result<Option<History<'_>>, ServerErro
         FROM muster.database_ids WHERE is_own";
     let row = client.query_one(sql, &[]).await?;
     Ok(Some(History {
+        index,
         client,
         database_id: row.get(0),
         epochs: row.get(1),
@@ -62,7 +66,7 @@ async fn read_history(client: &Client) -> Result<Option<History<'_>>, ServerErro
 /// Repairs the copies to which an earlier release has only given a new id. Of two shards with a common epoch, the copy is
 /// the one whose id was replaced, or else the later in `clients`.
 pub(super) async fn disown_shared_history(clients: &[Client]) -> Result<(), ServerError> {
-    let histories = try_join_all(clients.iter().map(read_history)).await?;
+    let histories = try_join_all(clients.iter().enumerate().map(read_history)).await?;
     let mut histories = Vec::from_iter(histories.into_iter().flatten());
     histories.sort_by_key(|history| history.has_new_id);
     for (index, copy) in histories.iter().enumerate() {
@@ -70,14 +74,23 @@ pub(super) async fn disown_shared_history(clients: &[Client]) -> Result<(), Serv
             histories[..index].iter().filter(|other| other.database_id != copy.database_id);
         let shared = Vec::from_iter(earlier.flat_map(|other| {
             let epochs = other.epochs.iter().filter(|epoch| copy.epochs.contains(epoch));
-            epochs.map(|&epoch| (epoch, other.database_id))
+            epochs.map(move |&epoch| (epoch, other))
         }));
         // Of equal elements, `max_by_key` returns the last.
-        if let Some((_, original_id)) = shared.iter().rev().max_by_key(|(epoch, _)| epoch) {
-            let epochs = Vec::from_iter(shared.iter().map(|&(epoch, _)| epoch));
-            let sql = "SELECT muster.disown_history($1, $2)";
-            copy.client.execute(sql, &[original_id, &epochs]).await?;
+        let Some((_, original)) = shared.iter().rev().max_by_key(|(epoch, _)| epoch) else {
+            continue;
+        };
+        // The earlier shard serves a key that both have with one generation.
+        if original.index < copy.index {
+            let sql = "SELECT shard_key, generation FROM muster.shard_keys WHERE NOT is_fenced";
+            for row in original.client.query(sql, &[]).await? {
+                let sql = "SELECT muster.record_key_check($1, $2, NULL, true)";
+                copy.client.execute(sql, &[&row.get::<_, &str>(0), &row.get::<_, i64>(1)]).await?;
+            }
         }
+        let epochs = Vec::from_iter(shared.iter().map(|&(epoch, _)| epoch));
+        let sql = "SELECT muster.disown_history($1, $2)";
+        copy.client.execute(sql, &[&original.database_id, &epochs]).await?;
     }
     Ok(())
 }
@@ -87,7 +100,7 @@ pub(super) async fn adopt_orphaned_streams(
     clients: &[Client],
     target: &Client,
 ) -> Result<(), ServerError> {
-    let histories = try_join_all(clients.iter().map(read_history)).await?;
+    let histories = try_join_all(clients.iter().enumerate().map(read_history)).await?;
     let ids = Vec::from_iter(histories.iter().flatten().map(|history| history.database_id));
     let sql = "DELETE FROM muster.inherited_streams WHERE database_id <> ALL ($1)";
     target.execute(sql, &[&ids]).await?;
