@@ -8,4 +8,4 @@ The authors of the fixes found these by reading, or left them from earlier lists
 | Access | [A prefilter](../prefilters.md#what-remains) can admit another tenant's row beside a recursive query, and the time of a second run can show that the first has failed. |
 | Re-executed queries | A pending edit is not shown if its key comes through a join or a cast. |
 | Display | A count can differ from its list until the verdict. A restart forgets the bound of a hold, and late targets of over 2 MB. |
-| Shards | Shared tables are compared once. A move does not check a text key that a function computes from a sequence. Two concurrent deployments do not see each other's decisions. A `setval` under a name that is built at run time escapes the migration check. |
+| Shards | Shared tables are compared once. A move does not check a text key that a function computes from a sequence. A `setval` under a name that is built at run time escapes the migration check. The upgrade from 0.4.0 indexes `write_effects` while pushes wait, which took 0.26 s per million cached rows. |

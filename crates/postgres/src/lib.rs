@@ -38,8 +38,8 @@ pub use scheduler::{Lease, ShardSize};
 pub use schema::{
     BrokenDefinition, Decision, DefinitionStates, OutdatedDefinition, check_subscribers,
     create_deployment_sql, create_grant_sql, create_subscriber_sql, deploy_catalog,
-    deploy_with_decisions, load_catalogs, migrate, migrate_with_subscribers, try_deployment,
-    try_migration,
+    deploy_with_decisions, load_catalogs, migrate, migrate_with_subscribers, pin_catalogs,
+    try_deployment, try_migration,
 };
 pub use semaphore_map::SemaphoreMap;
 pub use sets::{Claims, RowSelection, SetDatabase, SetScan, SnapshotRecord, SnapshotUpdate};

@@ -91,6 +91,7 @@ async fn prepare_deployment(
     let client = shard.connect().await?;
     let application = compile_application(&client, &arguments.app_directory).await?;
     let Application { catalog, access, .. } = &application;
+    muster_postgres::pin_catalogs(&client, catalog).await?;
     let decisions = match arguments.print_subscriber_sql {
         true => Vec::new(),
         false => arguments.decisions.make_decisions(&client, catalog, access).await?,

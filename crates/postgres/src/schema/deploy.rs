@@ -53,7 +53,8 @@ pub async fn deploy_with_decisions(
     // A node's poll would take the next transaction for an open writer, and invalidate the tables again.
     change_schema(client, |_| RECORD_SQL.to_owned()).await?;
     let states = DefinitionStates::load_for_deployment(client, access).await?;
-    let sql = create_row_count_sql(client, catalog).await?
+    let sql = create_pin_check_sql(catalog)
+        + &create_row_count_sql(client, catalog).await?
         + &create_catalog_sql(catalog, &states, decisions, &renewals);
     change_schema(client, |_| sql.clone()).await?;
     drop_expired_triggers(client).await?;
@@ -68,6 +69,36 @@ pub async fn deploy_with_decisions(
         tracing::warn!(%error, "the catalog is deployed, but the earlier ones cannot be checked");
     }
     Ok(())
+}
+
+/// An expression for the deployments of the catalogs other than `catalog`.
+fn format_other_catalogs(catalog: &Catalog) -> String {
+    format!(
+        "ARRAY(SELECT (encode(id, 'hex'), deployment) FROM muster.catalogs WHERE encode(id, 'hex') <> '{:016x}' ORDER BY id)",
+        u64::from_be_bytes(catalog.id.0)
+    )
+}
+
+/// Makes the session's deployment of `catalog` fail if another catalog is deployed after this call. Decisions that are made
+/// from now on would not cover that one's definitions.
+pub async fn pin_catalogs(client: &Client, catalog: &Catalog) -> Result<(), Error> {
+    let catalogs = match read_version(client).await? {
+        0 => "'{}'".to_owned(),
+        _ => format_other_catalogs(catalog),
+    };
+    let sql = format!("SELECT set_config('muster.pinned_catalogs', {catalogs}::text, false)");
+    Ok(client.batch_execute(&sql).await?)
+}
+
+fn create_pin_check_sql(catalog: &Catalog) -> String {
+    format!(
+        "DO $$ BEGIN
+            IF nullif(current_setting('muster.pinned_catalogs', true), '') <> {}::text THEN
+                RAISE object_not_in_prerequisite_state USING MESSAGE = 'another catalog was deployed during this deployment; run it again';
+            END IF;
+         END $$;\n",
+        format_other_catalogs(catalog)
+    )
 }
 
 /// Drops the triggers that record deletions for 30 days after a restore, and those that refuse no shard key, each in a transaction
@@ -141,10 +172,7 @@ async fn create_precondition_sql(client: &Client, catalog: &Catalog) -> Result<S
     let names = BTreeSet::from_iter(tables.map(|name| quote_literal(&name.to_sql())));
     let catalogs = match read_version(client).await? {
         0 => "to_regclass('muster.catalogs')".to_owned(),
-        _ => format!(
-            "ARRAY(SELECT (encode(id, 'hex'), deployment) FROM muster.catalogs WHERE encode(id, 'hex') <> '{:016x}' ORDER BY id)",
-            u64::from_be_bytes(catalog.id.0)
-        ),
+        _ => format_other_catalogs(catalog),
     };
     let state = format!(
         "(SELECT encode(sha256(convert_to(concat({catalogs}, array_agg((name,

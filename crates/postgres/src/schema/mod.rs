@@ -18,7 +18,9 @@ pub(crate) use captures::{create_captures_sql, load_captures};
 pub use catalog_cache::load_catalogs;
 pub(crate) use catalog_cache::{CatalogCache, load_stored_catalogs};
 pub use definitions::{Decision, DefinitionStates, OutdatedDefinition};
-pub use deploy::{create_deployment_sql, deploy_catalog, deploy_with_decisions, try_deployment};
+pub use deploy::{
+    create_deployment_sql, deploy_catalog, deploy_with_decisions, pin_catalogs, try_deployment,
+};
 pub(crate) use facts::{TableFacts, TypeDescription};
 pub(crate) use generated_columns::check_generated_columns;
 pub use migration_check::{BrokenDefinition, try_migration};
@@ -150,7 +152,11 @@ pub(crate) async fn change_schema(
 /// The statements that bring the schema from `version` to the newest. `push_sql` is the result of
 /// [`create_push_upgrade_sql`], or empty if no push will follow.
 pub(crate) fn create_migration_sql(version: usize, push_sql: &str) -> String {
-    let mut sql = if version > 0 { create_lock_sql(version) } else { String::new() };
+    let mut sql = if (1..MIGRATIONS.len()).contains(&version) {
+        create_lock_sql(version)
+    } else {
+        String::new()
+    };
     for (number, migration) in (1..).zip(MIGRATIONS).skip(version) {
         if version > 0 {
             sql += &create_cleanup_sql(number - 1);
@@ -182,7 +188,8 @@ fn create_lock_sql(version: usize) -> String {
         // `LOCK` would include the view's tables.
         ("CREATE OR REPLACE VIEW ", "ALTER VIEW %s RESET (check_option)"),
     ];
-    let mut locks = Vec::new();
+    // Every upgrade ends with RECORD_SQL, which nodes run too.
+    let mut locks = vec!["('muster.tables', 'LOCK %s IN SHARE ROW EXCLUSIVE MODE')".to_owned()];
     for statement in MIGRATIONS.iter().skip(version).flat_map(|migration| migration.split(';')) {
         for (prefix, lock) in forms {
             let Some((_, rest)) = statement.split_once(&format!("\n{prefix}")) else { continue };
@@ -190,9 +197,6 @@ fn create_lock_sql(version: usize) -> String {
             let names = names.take_while(|word| word.starts_with("muster."));
             locks.extend(names.map(|name| format!("('{name}', '{lock}')")));
         }
-    }
-    if locks.is_empty() {
-        return String::new();
     }
     format!(
         "DO $$ BEGIN EXECUTE (SELECT coalesce(string_agg(format(form, name), '; '), '')\n\
