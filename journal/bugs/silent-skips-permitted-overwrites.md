@@ -15,7 +15,7 @@ counted a row that was newer than the skip (`shared_time_rejects_other_devices_w
 **Second fix.** Code that updated another table's row with its old values still looked like code that keeps a total. So did a skip by one function that wrote something else,
 before the edit of another function, and a skip within a transaction. [The replaced rows](../replaced-rows.md) show all three.
 
-**Open.** A row that the search does not find, as when the code computes its key in a large table. A replay records no such row.
+**Open.** A row that the search does not find, as when the code computes its key in a large table, and a version that the arguments encode. A replay records no such row.
 
 **Tests.** `silent_skip_overwrite_cases.py`, `unobserved_skip_overwrites.py`, `function_keeps_old_values_overwrites.py` and `hidden_skip_cases.py`.
 `computed_key_hides_skip_overwrites.py` is expected to fail.

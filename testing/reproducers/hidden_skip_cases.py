@@ -17,17 +17,20 @@ INSERT INTO lines VALUES (100, 1, 1, 0);
 CREATE TABLE conflicts (note_id int, body text);
 """
 QUERIES = {"notes": "SELECT id, revision, body FROM notes WHERE owner_id = :auth_owner_id ORDER BY id"}
-OFFICE_SQL = "UPDATE notes SET body = 'office', revision = 2 WHERE id = 1"
-KEEP_SQL = "UPDATE notes SET {column} = CASE WHEN {guard} THEN new_text ELSE {column} END, revision = revision + ({guard})::int {more} WHERE id = note_id"
+OFFICE_SQL = "UPDATE notes SET body = 'office', revision = revision + 1 WHERE id = 1"
+KEEP_SQL = "UPDATE notes SET {column} = CASE WHEN revision = seen THEN new_text ELSE {column} END, revision = revision + (revision = seen)::int {more} WHERE id = note_id"
 LOG_SQL = """UPDATE notes SET {column} = new_text, revision = revision + 1 WHERE id = note_id AND revision = seen;
     IF NOT FOUND THEN INSERT INTO conflicts VALUES (note_id, new_text); END IF"""
 CALLS = {f"edit_{column}": f"SELECT edit_{column}(:id, :auth_owner_id, :seen, :text)" for column in ("title", "body")}
+UPDATE_BODY = {"update_body": f"UPDATE notes SET body = :text, revision = revision + 1 {OWN_ROW} AND revision = :seen"}
+CLOCK_SQL = """CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.updated_at := now(); RETURN NEW; END $$;
+    CREATE TRIGGER set_time BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION set_time();"""
 ADD_LINE = {"add_line": "-- access: public\nINSERT INTO lines VALUES (:id, :auth_owner_id, :note_id, :amount, :seen, :text)"}
 
 
-def create_functions(template: str, guard: str = "revision = seen", more: str = "") -> str:
+def create_functions(template: str, more: str = "") -> str:
     return "".join(f"""CREATE FUNCTION edit_{column}(note_id int, owner int, seen int, new_text text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-        {template.format(column=column, guard=guard, more=more)}; END $$;""" for column in ("title", "body"))
+        {template.format(column=column, more=more)}; END $$;""" for column in ("title", "body"))
 
 
 def create_line_trigger(statement: str) -> str:
@@ -76,8 +79,7 @@ def function_sets_time(cluster: Cluster, has_trigger: bool) -> None:
 
 
 def function_counts_attempts(cluster: Cluster, has_trigger: bool) -> None:
-    functions = create_functions(KEEP_SQL, "revision * 10 = seen", ", attempt_count = attempt_count + 1")
-    check_edits(cluster, has_trigger, functions, [(name, own | {"seen": own["seen"] * 10}) for name, own in create_edits()])
+    check_edits(cluster, has_trigger, create_functions(KEEP_SQL, more=", attempt_count = attempt_count + 1"), create_edits())
 
 
 def other_function_follows_old_values(cluster: Cluster, has_trigger: bool) -> None:
@@ -89,8 +91,21 @@ def other_function_follows_logged_conflict(cluster: Cluster, has_trigger: bool) 
 
 
 def statement_follows_function(cluster: Cluster, has_trigger: bool) -> None:
-    mutations = CALLS | {"update_body": f"UPDATE notes SET body = :text, revision = revision + 1 {OWN_ROW} AND revision = :seen"}
-    check_edits(cluster, has_trigger, create_functions(KEEP_SQL), create_edits("edit_title", "update_body"), mutations)
+    check_edits(cluster, has_trigger, create_functions(KEEP_SQL), create_edits("edit_title", "update_body"), CALLS | UPDATE_BODY)
+
+
+def list_follows_function(cluster: Cluster, has_trigger: bool) -> None:
+    sql = "-- rows: all\nUPDATE notes SET body = :text, revision = revision + 1 WHERE id = ANY (:ids) AND owner_id = :auth_owner_id AND revision = :seen"
+    writes = [create_edits()[0], ("update_bodies", {"ids": [1], "seen": 2, "text": "device"})]
+    check_edits(cluster, has_trigger, create_functions(KEEP_SQL), writes, CALLS | {"update_bodies": sql})
+
+
+def transaction_follows_function(cluster: Cluster, has_trigger: bool) -> None:
+    device = open_offline_device(cluster, create_functions(KEEP_SQL), CALLS | UPDATE_BODY | ADD_LINE, OFFICE_SQL * has_trigger)
+    (mutation, arguments), second_edit = create_edits("edit_title", "update_body")
+    device.run_mutation(mutation, **arguments)
+    device.send_request("run_transaction", calls=[{"mutation": name, "args": own} for name, own in (create_line(1), second_edit)])
+    require_body(cluster, has_trigger, push_writes(device, []))
 
 
 def trigger_updates_other_table(cluster: Cluster, has_trigger: bool) -> None:
@@ -100,9 +115,9 @@ def trigger_updates_other_table(cluster: Cluster, has_trigger: bool) -> None:
 
 def function_looks_up_its_row(cluster: Cluster, has_trigger: bool) -> None:
     """The argument is the key of a line, which references the note."""
-    functions = create_functions("note_id := (SELECT lines.note_id FROM lines WHERE id = $1); seen := seen - 10;" + KEEP_SQL)
+    functions = create_functions("note_id := (SELECT lines.note_id FROM lines WHERE id = $1);" + KEEP_SQL) + "UPDATE notes SET revision = 1001 WHERE id = 1"
     mutations = {"edit_body": "-- access: public\nSELECT edit_body(:id, 0, :seen, :text)"}
-    check_edits(cluster, has_trigger, functions, [(name, own | {"id": 100, "seen": own["seen"] + 10}) for name, own in create_edits()], mutations)
+    check_edits(cluster, has_trigger, functions, [(name, own | {"id": 100, "seen": own["seen"] + 1000}) for name, own in create_edits()], mutations)
 
 
 def transaction_keeps_old_values(cluster: Cluster, has_trigger: bool) -> None:
@@ -115,8 +130,7 @@ def transaction_logs_conflict(cluster: Cluster, has_trigger: bool) -> None:
 
 def transaction_has_conditional_statement(cluster: Cluster, has_trigger: bool) -> None:
     sql = f"UPDATE notes SET body = CASE WHEN revision = :seen THEN :text ELSE body END, revision = CASE WHEN revision = :seen THEN revision + 1 ELSE revision END {OWN_ROW}"
-    mutations = {"edit_body": sql, "update_body": f"UPDATE notes SET body = :text, revision = revision + 1 {OWN_ROW} AND revision = :seen"}
-    check_edits(cluster, has_trigger, "", create_edits(), mutations, is_transaction=True)
+    check_edits(cluster, has_trigger, "", create_edits(), UPDATE_BODY | {"edit_body": sql}, is_transaction=True)
 
 
 def office_commits_during_skip(cluster: Cluster, has_trigger: bool) -> None:
@@ -145,6 +159,27 @@ def unguarded_saves_are_applied(cluster: Cluster, has_trigger: bool) -> None:
     check_applied(cluster, has_trigger, functions, writes, CALLS)
 
 
+def shown_version_is_applied_after_total(cluster: Cluster, has_trigger: bool) -> None:
+    schema = CLOCK_SQL + create_line_trigger("UPDATE notes SET total = total + NEW.amount")
+    check_applied(cluster, has_trigger, schema, [create_line(1), *create_edits("update_body", "update_body")], ADD_LINE | UPDATE_BODY)
+
+
+def shown_version_is_applied_after_function(cluster: Cluster, has_trigger: bool) -> None:
+    """One function reads the note, and another adds to its total."""
+    functions = create_functions(LOG_SQL) + """
+        CREATE FUNCTION add_comment(note int) RETURNS void LANGUAGE sql AS 'INSERT INTO conflicts SELECT id, title FROM notes WHERE id = note';
+        CREATE FUNCTION add_amount(note int, amount int) RETURNS void LANGUAGE sql AS 'UPDATE notes SET total = total + amount WHERE id = note';"""
+    mutations = CALLS | {"add_comment": "-- access: public\nSELECT add_comment(:id)", "add_amount": "-- access: public\nSELECT add_amount(:id, :amount)"}
+    check_applied(cluster, has_trigger, functions, [("add_comment", {"id": 1}), ("add_amount", {"id": 1, "amount": 5}), *create_edits()], mutations)
+
+
+def constant_guard_is_applied_after_list(cluster: Cluster, has_trigger: bool) -> None:
+    """The first write changes nothing but the time."""
+    mutations = {"set_titles": "-- rows: all\nUPDATE notes SET title = :title WHERE id = ANY (:ids) AND owner_id = :auth_owner_id",
+                 "close_note": f"UPDATE notes SET body = 'closed', attempt_count = 9 {OWN_ROW} AND body = 'first'"}
+    check_applied(cluster, has_trigger, CLOCK_SQL, [("set_titles", {"ids": [1], "title": "first"}), ("close_note", {"id": 1})], mutations)
+
+
 def own_total_is_found_by_reference(cluster: Cluster, has_trigger: bool) -> None:
     """No argument names the note, and the device is the only writer."""
     trigger = create_line_trigger("UPDATE notes SET total = total + NEW.amount - OLD.amount")
@@ -153,7 +188,9 @@ def own_total_is_found_by_reference(cluster: Cluster, has_trigger: bool) -> None
 
 
 run_cases(function_sets_time, function_counts_attempts, other_function_follows_old_values, other_function_follows_logged_conflict,
-          statement_follows_function, trigger_updates_other_table, function_looks_up_its_row, transaction_keeps_old_values,
+          statement_follows_function, list_follows_function, transaction_follows_function,
+          trigger_updates_other_table, function_looks_up_its_row, transaction_keeps_old_values,
           transaction_logs_conflict,
           transaction_has_conditional_statement, office_commits_during_skip, shared_totals_are_applied, unguarded_saves_are_applied,
+          shown_version_is_applied_after_total, shown_version_is_applied_after_function, constant_guard_is_applied_after_list,
           own_total_is_found_by_reference)

@@ -267,7 +267,7 @@ BEGIN
                 END IF;
             END IF;
             -- Its guard can match a version that undeclared code has failed to raise (hidden_skips.sql).
-            follows_hidden_guard := state ?& '{guards,precedes_guards,keyed_statements}' AND muster.has_unshown_guard(basis, index);
+            follows_hidden_guard := state ?& '{conditions,precedes_guards}' AND muster.has_unshown_guard(basis, index);
             is_observed := doubt IS NOT NULL OR state ?| '{may_skip,inexact_scopes,has_conditional_version}' OR state ? 'undeclared_code' AND state ? 'guards'
                 OR follows_hidden_guard
                 OR basis IS NOT NULL

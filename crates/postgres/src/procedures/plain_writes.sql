@@ -4,7 +4,7 @@
 -- Whether the writes of a mutation with `state` are plain unless they have checks or are in doubt.
 CREATE OR REPLACE FUNCTION muster.is_plain_state(state jsonb, checks_targets boolean) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN state -> 'is_exclusive' = 'false' AND NOT state ?| '{commits_alone,constraint_modes_sql,has_code,may_skip,inexact_scopes,has_conditional_version}'
-    AND state -> 'is_outdated' = 'false' AND NOT (state ? 'keyed_statements' AND (checks_targets OR state ?| '{precedes_guards,updates_guarded_table}'));
+    AND NOT state ?& '{conditions,precedes_guards}' AND state -> 'is_outdated' = 'false' AND NOT (state ? 'keyed_statements' AND (checks_targets OR state ?| '{precedes_guards,updates_guarded_table}'));
 
 -- Applies the writes of muster.apply_push from `first_index` to `last_index`, for as long as they are of `plain_ids`, have no checks
 -- and begin before `deadline`. `next_index` is the first that it has not applied. That has a `no_row_reason` if it is of `rowless_ids`, the

@@ -38,7 +38,7 @@ BEGIN
 END $$;
 
 -- The short arguments, and the words of those that are arrays or JSON documents.
-CREATE OR REPLACE FUNCTION muster.list_argument_values(arguments text[]) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION muster.list_argument_values(arguments text[]) RETURNS text[] LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN ARRAY(
         SELECT DISTINCT own FROM (
@@ -160,13 +160,14 @@ END $$;
 -- changed more rows than its targets, and those of `searched_ids`. The other parameters are those of muster.classify_version. It adds:
 --   values        the result of muster.list_argument_values
 --   seen_ids      the tables that are accounted for, and in which the write has replaced only seen versions
---   unseen_rows   the other results of muster.list_replaced_rows, each with its `kind` and the literals of its `old_values` and `new_values`
+--   unseen_rows   the first of the other results of muster.list_replaced_rows, each with its `kind` and the literals of its `old_values` and `new_values`
 CREATE OR REPLACE FUNCTION muster.find_replaced_rows(
     run jsonb, arguments text[], targets jsonb, searched_ids oid[], device uuid, seen_at_us bigint, unchecked_ids oid[], unseen_xids xid[])
 RETURNS jsonb LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-    change_count_max CONSTANT integer := 1000;
+    change_count_max CONSTANT integer := 100;
+    unseen_count_max CONSTANT integer := 8;
     scanned_page_count_max CONSTANT integer := 64;
     last_round CONSTANT integer := 4;
     tables jsonb;
@@ -236,11 +237,16 @@ BEGIN
             END IF;
         END LOOP;
     END LOOP;
-    FOREACH replaced IN ARRAY replaced_rows LOOP
-        kind := CASE WHEN replaced -> 'is_raced' = 'true' THEN 'unseen' ELSE muster.classify_version(
-            (replaced ->> 'old_xid')::xid, (replaced ->> 'table_id')::oid, device, seen_at_us, unchecked_ids, unseen_xids) END;
-        CONTINUE WHEN kind = 'seen';
+    FOR replaced, kind IN
+        SELECT unnest(members), own_kind FROM (
+            SELECT array_agg(member) AS members, CASE WHEN is_raced THEN 'unseen'
+                       ELSE muster.classify_version(old_xid, table_id, device, seen_at_us, unchecked_ids, unseen_xids) END AS own_kind
+            FROM unnest(replaced_rows) AS member, jsonb_to_record(member) AS own (table_id oid, old_xid xid, is_raced boolean)
+            GROUP BY table_id, old_xid, is_raced OFFSET 0) AS versions
+        WHERE own_kind <> 'seen' ORDER BY cardinality(members)
+    LOOP
         accounted_ids := array_remove(accounted_ids, (replaced ->> 'table_id')::oid);
+        CONTINUE WHEN jsonb_array_length(unseen_rows) = unseen_count_max;
         EXECUTE muster.format_row_query((replaced ->> 'table_id')::oid, 'ctid = $1') INTO old_values USING (replaced ->> 'old_tid')::tid;
         unseen_rows := unseen_rows || (replaced || jsonb_build_object('kind', kind, 'old_values', old_values,
             'new_values', muster.read_row_now((replaced ->> 'table_id')::oid, 'ctid = ' || quote_literal(replaced ->> 'new_tid'))));

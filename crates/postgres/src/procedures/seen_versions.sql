@@ -90,7 +90,7 @@ END $$;
 
 -- Has the result of muster.run_mutation, for a write with `state` that is in doubt, can skip a row, or precedes one that can be in doubt.
 -- `seen_at_us` is NULL without a basis. `counted_ids` is the result of muster.list_counted_tables if only the write's changes matter, and NULL
--- if its reads can too, and `argument_offset` is then 0. `has_skip` says that it has recorded a skip, and `has_unseen_row` that it has met such a row.
+-- if its reads can too, and `argument_offset` is then 0. `has_skip` says that it has recorded a skip, and `has_unseen_row` that it may have compared the version of such a row.
 -- It raises MU105 if it needs a trace, and MU106 if the earlier writes of its transaction must check their targets.
 CREATE OR REPLACE FUNCTION muster.run_observed_mutation(
     mutation_id bigint, arguments text[], argument_offset integer, checks jsonb, state jsonb, own_subject text, device uuid, stream uuid, own_sequence bigint,
@@ -108,6 +108,7 @@ DECLARE
     has_code_guard boolean := state -> 'guards' @> '[{"kind": "code"}]';
     fires_deferred_triggers boolean := state ? 'has_code' AND (checks ? 'is_call') IS NOT TRUE;
     reads_values boolean := state ?| '{undeclared_code,has_conditional_version}';
+    conditions jsonb;
     searched_ids oid[];
     -- The result of muster.run_counted_mutation or muster.run_inspected_mutation.
     run jsonb;
@@ -156,15 +157,21 @@ BEGIN
         is_traced := checks ?& '{trace,doubt}';
         newer_change_ids := coalesce(checks #> '{trace,doubt_trace}', checks -> 'trace') ->> 'newer_change_ids';
         doubt := CASE WHEN is_traced IS NOT TRUE THEN checks -> 'doubt' END;
+        conditions := coalesce(state -> 'conditions', '[]');
         write := jsonb_build_object(
             'subject', own_subject, 'device', device, 'stream_id', stream, 'sequence', own_sequence, 'basis', basis,
             'functions', CASE WHEN has_code_guard THEN coalesce(state -> 'undeclared_code', '[]') ELSE '[]' END,
-            'guards', CASE WHEN has_unshown_guard THEN jsonb_path_query_array(state, '$.guards[*] ? (@.kind == "condition")') ELSE '[]' END);
+            'guards', CASE WHEN has_unshown_guard THEN conditions ELSE '[]' END, 'shown_guards', CASE WHEN has_unshown_guard THEN '[]' ELSE conditions END,
+            'scopes', CASE WHEN state -> 'undeclared_code' @> '[{"is_trigger": false}]' THEN '[]' ELSE state -> 'scopes' END);
         IF state ? 'may_skip' THEN
             PERFORM set_config('muster.has_skipped', 'off', true);
         END IF;
+        IF write -> 'guards' <> '[]' AND jsonb_array_length(targets) < (state -> 'updating_count')::integer THEN
+            searched_ids := muster.list_recorded_tables(ARRAY(SELECT DISTINCT (own ->> 'table_id')::oid FROM jsonb_array_elements(conditions) AS own), write, seen_at_us);
+        END IF;
         IF unseen_targets IS NOT NULL AND (has_code_guard OR write -> 'guards' <> '[]') THEN
-            searched_ids := muster.list_recorded_tables(unseen_targets, write, seen_at_us);
+            searched_ids := searched_ids || muster.list_recorded_tables(
+                ARRAY(SELECT (own ->> 'row_table_id')::oid FROM jsonb_array_elements(unseen_targets) AS own), write, seen_at_us);
         END IF;
         -- A certain doubt about all tables admits no unseen version.
         IF seen_at_us IS NOT NULL AND (has_code_guard OR searched_ids <> '{}') AND (checks #> '{doubt,is_possible}' = 'false' AND muster.is_in_scope(checks -> 'doubt', 0, true)) IS NOT TRUE THEN
@@ -186,7 +193,7 @@ BEGIN
     IF no_row_reason IS NOT NULL THEN
         RETURN;
     END IF;
-    has_unseen_row := unseen_targets IS NOT NULL OR run -> 'unseen_rows' -> 0 IS NOT NULL;
+    has_unseen_row := unseen_targets IS NOT NULL OR run -> 'may_raise_version' = 'true';
 
     IF old_counts IS NOT NULL THEN
         FOREACH position IN ARRAY ARRAY(
@@ -274,7 +281,7 @@ BEGIN
     END IF;
 
     IF scanned_ids <> '{}' AND has_code_guard THEN
-        PERFORM muster.record_possible_skips(write, (
+        PERFORM muster.record_possible_skips(write || jsonb_build_object('numbers', muster.list_numbers(arguments)), (
             SELECT jsonb_agg(jsonb_build_object(
                 'table_id', id, 'functions', CASE WHEN has_change AND mutation_id <> 0 THEN state -> 'undeclared_code' ELSE '[]' END))
             FROM unnest(scanned_ids) AS id), start_time);

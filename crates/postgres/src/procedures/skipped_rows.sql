@@ -74,11 +74,16 @@ END $$;
 
 CREATE OR REPLACE FUNCTION muster.record_possible_skips(write jsonb, scopes jsonb, start_time timestamptz) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO muster.possible_skips
+    INSERT INTO muster.possible_skips AS old
     SELECT write ->> 'subject', (write ->> 'device')::uuid, sha256(convert_to((scope || named)::text, 'UTF8')),
-           scope || named || jsonb_build_object('file_id', pg_relation_filenode(table_id)), (write ->> 'stream_id')::uuid, (write -> 'sequence')::bigint, start_time
+           scope || named || jsonb_build_object('file_id', pg_relation_filenode(table_id), 'numbers', coalesce(write -> 'numbers', '[]')),
+           (write ->> 'stream_id')::uuid, (write -> 'sequence')::bigint, start_time
     FROM jsonb_array_elements(scopes) AS scope, CAST(scope ->> 'table_id' AS oid) AS table_id, jsonb_build_object('table', muster.format_relation(table_id)) AS named
-    ON CONFLICT (subject, device_id, scope_hash) DO UPDATE SET scope = excluded.scope, stream_id = excluded.stream_id, sequence = excluded.sequence, started_at = excluded.started_at;
+    ON CONFLICT (subject, device_id, scope_hash) DO UPDATE
+    SET scope = jsonb_set(excluded.scope, '{numbers}', to_jsonb(muster.merge_numbers(ARRAY(SELECT jsonb_array_elements_text(write -> 'numbers')), ARRAY(
+            SELECT jsonb_array_elements_text(old.scope -> 'numbers')
+            WHERE write #> '{basis,first_sequence}' = '0' OR old.stream_id = excluded.stream_id AND to_jsonb(old.sequence) >= write #> '{basis,first_sequence}')))),
+        stream_id = excluded.stream_id, sequence = excluded.sequence, started_at = excluded.started_at;
 END $$;
 
 -- The length of the longest of the statement's `list_arguments`, or 1 without one.

@@ -11,6 +11,7 @@
 --   has_code              present if it can run a trigger, a cascade or a function of the application
 --   undeclared_code       the result of muster.list_undeclared_code, unless that is empty
 --   guards                that of muster.list_guards, unless that is empty
+--   conditions            those of the kind `condition`, if it has any and can update or delete a row
 --   scopes                those of divergences.sql
 --   updated_ids           the tables whose rows it can update, or 0 for any
 --   updating_count        the number of its statements that can update or delete a row
@@ -124,6 +125,9 @@ BEGIN
             'guards', (SELECT jsonb_agg(DISTINCT guard) FROM muster.list_guards(mutation_id, undeclared_code, scopes) AS guard),
             'precedes_guards', nullif(muster.has_cached_hidden_guard(), false))
             || muster.describe_updates(mutation.statements, has_code);
+        IF dependency_state -> 'updating_count' <> '0' THEN
+            dependency_state['conditions'] := nullif(jsonb_path_query_array(dependency_state, '$.guards[*] ? (@.kind == "condition")'), '[]');
+        END IF;
         guarded_ids := muster.list_cached_guarded_tables();
         IF guarded_ids <> '{}' AND (dependency_state ->> 'updated_ids')::oid[] && (guarded_ids || 0::oid) THEN
             dependency_state['updates_guarded_table'] := 'true';

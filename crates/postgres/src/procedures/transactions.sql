@@ -91,6 +91,7 @@ BEGIN
             'undeclared_code', (SELECT jsonb_agg(DISTINCT own) FROM states, jsonb_array_elements(state -> 'undeclared_code') AS own),
             -- muster.list_guards has them with the transaction's own arguments, and one call's key can protect another's row.
             'guards', CASE WHEN bool_or(state -> 'guards' @> '[{"kind": "code"}]') THEN '[{"kind": "code"}]'::jsonb ELSE '[]' END,
+            'conditions', (SELECT jsonb_agg(DISTINCT own - 'key') FROM states, jsonb_array_elements(state -> 'conditions') AS own),
             'scopes', (SELECT coalesce(jsonb_agg(DISTINCT own - 'key'), '[]') FROM states, jsonb_array_elements(state -> 'scopes') AS own),
             'updated_ids', ARRAY(SELECT DISTINCT unnest((state ->> 'updated_ids')::oid[]) FROM states)::text,
             'updating_count', (SELECT sum((state -> 'updating_count')::integer) FROM calls JOIN states USING (call_id)),

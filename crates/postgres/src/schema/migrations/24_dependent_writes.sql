@@ -26,7 +26,7 @@ CREATE TABLE muster.possible_skips (
 );
 
 -- A row that a device had not seen, and in which the undeclared `functions` of its writes have changed the columns `changed_names`. They
--- compare none of `cleared_names`. Without `has_change`, those writes changed only times. Without `is_contested`, it may have seen the row.
+-- compare none of `cleared_names`. `numbers` are the integers among their arguments. Without `is_contested`, it may have seen the row.
 CREATE TABLE muster.unseen_rows (
     subject       text COLLATE "C" NOT NULL,
     device_id     uuid NOT NULL,
@@ -36,7 +36,7 @@ CREATE TABLE muster.unseen_rows (
     functions     jsonb NOT NULL,
     changed_names text[] NOT NULL,
     cleared_names text[] NOT NULL,
-    has_change    boolean NOT NULL,
+    numbers       text[] NOT NULL,
     is_contested  boolean NOT NULL,
     stream_id     uuid NOT NULL,
     sequence      bigint NOT NULL,
@@ -83,7 +83,7 @@ CREATE FUNCTION muster.import_skips(skips jsonb) RETURNS void LANGUAGE sql AS $$
 
     INSERT INTO muster.unseen_rows AS old SELECT * FROM jsonb_populate_recordset(NULL::muster.unseen_rows, skips -> 'unseen_rows')
     ON CONFLICT (subject, device_id, table_name, row_hash, code_hash) DO UPDATE
-    SET changed_names = excluded.changed_names, cleared_names = excluded.cleared_names, has_change = excluded.has_change,
+    SET changed_names = excluded.changed_names, cleared_names = excluded.cleared_names, numbers = excluded.numbers,
         is_contested = excluded.is_contested, stream_id = excluded.stream_id, sequence = excluded.sequence, recorded_at = excluded.recorded_at
     WHERE old.recorded_at < excluded.recorded_at;
 $$;
