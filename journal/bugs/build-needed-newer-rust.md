@@ -8,4 +8,4 @@
 
 **Fix.** The arm has a plain pattern.
 
-**Test.** None in CI, which has one compiler.
+**Test.** None in CI, which has one compiler. `cargo check --workspace` passed once with Rust 1.93.
