@@ -47,5 +47,5 @@ It also overwrote through a version in a `jsonb` column, a table of versions and
 - A write whose undeclared code updates further rows takes 1.5 to 2 ms more, on a busy machine. It holds a shared total's lock for that long.
 - A suspect makes its write run three more times. A transaction of several calls with undeclared code runs three times if it meets an unseen row by key, or may have raised its version.
 - A counter with a limit is rejected at that limit if its value and the predecessor happen to be arguments, and another writer has changed its row.
-- It misses an encoded version, a step other than one, a guard with `>=`, and rows beyond the two limits.
+- It misses an encoded version, a step other than one, a first version that is passed as NULL or after 64 kB of a document, a guard with `>=`, and rows beyond the two limits.
 - `computed_key_hides_skip_overwrites.py` is expected to fail. A trace could name that row, but a node cannot tell such code from a trigger that keeps daily statistics, whose every write would then run three times.

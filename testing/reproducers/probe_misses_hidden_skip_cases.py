@@ -61,4 +61,13 @@ def check_unique_key(cluster, has_trigger):
                 "UPDATE notes SET body = 'office', revision = 1 WHERE id = :id", "SELECT body FROM notes WHERE id = 1")
 
 
-run_cases(check_document, check_history, check_unique_key)
+def check_server_revision(cluster, has_trigger):
+    body = f"UPDATE notes SET body = CASE WHEN revision = seen THEN new_body ELSE body END {OWN_NOTE};"
+    trigger_sql = """CREATE FUNCTION set_revision() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN NEW.revision := OLD.revision + (NEW.body IS DISTINCT FROM OLD.body)::int; RETURN NEW; END $$;
+        CREATE TRIGGER set_revision BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION set_revision();"""
+    check_edits(cluster, has_trigger, SCHEMA.format(key="PRIMARY KEY", body=body) + AUDIT_SQL + trigger_sql,
+                "UPDATE notes SET body = 'office' WHERE id = :id", "SELECT body FROM notes WHERE id = 1")
+
+
+run_cases(check_server_revision, check_document, check_history, check_unique_key)

@@ -25,6 +25,7 @@ INSERT INTO tasks VALUES (1, 1, 1), (2, 1, 1);
 """
 QUERIES = {"jobs": "SELECT id, title, status FROM jobs WHERE owner_id = :auth_owner_id ORDER BY id"}
 FINISH_TASK = {"finish_task": f"UPDATE tasks SET is_done = true {OWN_ROW}"}
+CLOSE_JOB = {"close_job": f"UPDATE jobs SET status = 'done' {OWN_ROW} AND status = :old_status"}
 OWN_JOB = "WHERE id = job AND owner_id = owner"
 
 
@@ -40,14 +41,16 @@ RENAME_SQL = format_function("rename_job(owner int, job int, new_title text)", f
 RENAME_JOB = {"rename_job": "SELECT rename_job(:auth_owner_id, :id, :title)"}
 
 
-def check_writes(cluster, has_trigger, code_sql, mutations, *writes):
+def check_writes(cluster, has_trigger, code_sql, mutations, *writes, is_transaction=False):
     cluster.start(SCHEMA + code_sql, QUERIES, mutations)
     cluster.wait_for_value("SELECT max(marked_at) > min(marked_at) + '1 s' FROM muster.position_times", "t")
     device = cluster.open_device("jobs")
     device.wait_for_commits()
     device.set_online(False)
     cluster.run_sql(f"UPDATE jobs SET label = 'office' WHERE id = {1 if has_trigger else 2}")
-    push_backlog(device, *writes)
+    if is_transaction:
+        device.send_request("run_transaction", calls=[{"mutation": mutation, "args": arguments} for mutation, arguments in writes])
+    push_backlog(device, *(() if is_transaction else writes))
     rejections = [(rejection["mutation"], rejection["code"]) for rejection in wait_for_verdicts(device)]
     require_promise(not rejections, f"valid writes are rejected: {rejections}")
 
@@ -97,4 +100,21 @@ def check_deletion(cluster, has_trigger):
                  ("rename_job", {"id": 1, "title": "new"}), ("delete_job", {"id": 1}))
 
 
-run_cases(check_autosave, check_deletion, check_rollup, check_amount, check_stock, check_state, check_touch)
+def check_validation(cluster, has_trigger):
+    code_sql = format_trigger("check_job", "BEFORE UPDATE ON tasks", "IF (SELECT status FROM jobs WHERE id = NEW.job_id) <> 'open' THEN RAISE 'closed'; END IF;")
+    code_sql += format_trigger("set_updated_at", "BEFORE UPDATE ON jobs", "NEW.updated_at := now();")
+    check_writes(cluster, has_trigger, code_sql, FINISH_TASK | CLOSE_JOB, ("finish_task", {"id": 1}), ("close_job", {"id": 1, "old_status": "open"}))
+
+
+def check_transaction(cluster, has_trigger):
+    code_sql = format_trigger("count_task", "AFTER UPDATE ON tasks", "UPDATE jobs SET done_count = done_count + 1 WHERE id = NEW.job_id;")
+    check_writes(cluster, has_trigger, code_sql, FINISH_TASK | CLOSE_JOB, ("finish_task", {"id": 1}), ("close_job", {"id": 1, "old_status": "open"}), is_transaction=True)
+
+
+def check_first_count(cluster, has_trigger):
+    """The counter goes from 0 to 1, and the two writes have those numbers as arguments."""
+    code_sql = format_function("take_seat(owner int, job int, count int)", f"UPDATE jobs SET reserved = reserved + count, on_hand = on_hand - count {OWN_JOB} AND reserved + count <= 1;")
+    check_writes(cluster, has_trigger, code_sql, {"take_seat": "SELECT take_seat(:auth_owner_id, :id, :count)"}, *[("take_seat", {"id": 1, "count": count}) for count in (0, 1)])
+
+
+run_cases(check_first_count, check_validation, check_transaction, check_autosave, check_deletion, check_rollup, check_amount, check_stock, check_state, check_touch)

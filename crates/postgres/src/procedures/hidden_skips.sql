@@ -56,11 +56,12 @@ RETURN CASE left(literal, 1) WHEN '''' THEN replace(substr(left(literal, -1), 2)
                              WHEN 'E' THEN replace(replace(substr(left(literal, -1), 3), '''''', ''''), E'\\\\', E'\\') END;
 
 -- The old and the new text of each number that two values of the type show as raised by one: the value itself, or a member of a JSON object.
+-- No other writer has raised a version that is 0.
 CREATE OR REPLACE FUNCTION muster.list_raised_numbers(type_id oid, old_text text, new_text text) RETURNS SETOF text LANGUAGE plpgsql STABLE STRICT ROWS 1 AS $$
 BEGIN
     IF type_id = 'jsonb'::regtype AND left(old_text, 1) = '{' THEN
         RETURN QUERY SELECT muster.list_raised_numbers('numeric'::regtype, value, new_text::jsonb ->> key) FROM jsonb_each_text(old_text::jsonb);
-    ELSIF length(old_text) <= 18 AND old_text ~ '^[0-9]+$' THEN
+    ELSIF length(old_text) <= 18 AND old_text ~ '^[1-9][0-9]*$' THEN
         RETURN QUERY SELECT unnest(ARRAY[old_text, new_text]) WHERE new_text = (old_text::bigint + 1)::text;
     END IF;
 END $$;
@@ -182,6 +183,10 @@ BEGIN
     FOREACH change IN ARRAY changes LOOP
         EXECUTE format('UPDATE ONLY %s SET %I = %s WHERE %s', probed_id::regclass, name,
                        coalesce(change -> 'new_values' ->> name, quote_ident(name) || ' + 1'), change ->> 'condition');
+        -- A trigger can compute the version itself.
+        IF muster.read_row_now(probed_id, change ->> 'condition') -> name = change -> 'old_values' -> name THEN
+            RAISE USING ERRCODE = 'MU100';
+        END IF;
     END LOOP;
     run := muster.run_counted_mutation(mutation_id, arguments, checks, NULL, fires_deferred_triggers);
     -- A row that has all its new values already needs no update.
