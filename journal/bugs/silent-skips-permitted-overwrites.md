@@ -18,4 +18,4 @@ before the edit of another function, and a skip within a transaction. [The repla
 **Open.** A row that the search does not find, as when the code computes its key in a large table, and a version that the arguments encode. A replay records no such row.
 
 **Tests.** `silent_skip_overwrite_cases.py`, `unobserved_skip_overwrites.py`, `function_keeps_old_values_overwrites.py` and `hidden_skip_cases.py`.
-`computed_key_hides_skip_overwrites.py` is expected to fail.
+`computed_key_hides_skip_overwrites.py` and `uncounted_version_overwrites.py` are expected to fail.
