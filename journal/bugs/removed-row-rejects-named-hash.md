@@ -4,6 +4,6 @@
 
 **Cause.** The node proves the right by running a query at the time of the push.
 
-**Fix.** None. It needs a signed grant in each result ([options](../attachment-rights.md)). The rejection is reported.
+**Fix.** None. [An attempt with signed grants](../attachment-rights.md#an-attempt-with-signed-grants) cost a query per shown hash, and did not cover large sets. The rejection is reported.
 
 **Test.** `removed_row_rejects_write_naming_hash.py` is expected to fail.

@@ -36,7 +36,7 @@ for (const keyByte of [0, 1]) {
         const outcome = await Promise.race([getOutcome(client.waitForSync()), sleep(30_000)]);
         await client.close();
         const stored = Buffer.concat(fs.readdirSync(options.directory).filter((name) => name.startsWith('store')).map((name) => fs.readFileSync(`${options.directory}/${name}`)));
-        if (outcome !== 'ok') return { problems: [`${options.directory} is not synced: ${outcome}`] };
+        if (outcome !== 'ok') return { problems: [`${options.directory} is not synced: ${outcome}`], photoCount: photoId };
         if (keyByte && contents.some((content) => stored.includes(content.subarray(0, 64)))) problems.push(`${fault} leaves plaintext`);
         if (fs.statSync(salvagePath, { throwIfNoEntry: false })?.size) problems.push(`${fault} leaves a copy`);
     }
@@ -48,9 +48,9 @@ return { problems, photoCount: photoId };
 def check(cluster, has_trigger):
     start_application(cluster)
     result = run_node_program(cluster, PROGRAM, hasTrigger=has_trigger)
-    require_promise(not result["problems"], "; ".join(result["problems"]))
     stored_count = int(cluster.run_sql("SELECT count(muster.read_attachment(hash)) FROM photos"))
-    require_promise(stored_count == result["photoCount"], f"the server has {stored_count} of {result['photoCount']} files")
+    require_promise(stored_count == result["photoCount"], f"the server has {stored_count} of {result['photoCount']} files: {result['problems']}")
+    require_promise(not result["problems"], "; ".join(result["problems"]))
 
 
 run_reproducer(check)
