@@ -16,4 +16,4 @@ a key nor space, and each opening repeats an interrupted one before it converts 
 
 **Cost.** Each opening acquires 15 files in place of 12.
 
-**Test.** `node_salvages_unsent_attachments.py`. A browser runs the same module on OPFS, which no test damages.
+**Test.** `node_salvages_unsent_attachments.py`. In Chromium, `an unsent file survives damage to the table of chunks`.

@@ -4,7 +4,7 @@ import { expect } from '@playwright/test';
 
 import type { MusterError } from '@muster/web';
 import { setOnline, test } from './support/owner.ts';
-import { openClient } from './support/page.ts';
+import { openClient, reopenClient } from './support/page.ts';
 import { crashTab } from './support/tablet.ts';
 
 test('a photo survives a kill of the browser, and appears elsewhere once it is uploaded', async ({
@@ -43,6 +43,33 @@ test('a photo survives a kill of the browser, and appears elsewhere once it is u
   await expect(viewer.locator('img')).toHaveCount(0);
   const isReadable = () => viewer.evaluate((url) => fetch(url!).then(Boolean, () => false), url);
   await expect.poll(isReadable).toBe(false);
+});
+
+test('an unsent file survives damage to the table of chunks', async ({ cluster, owner }) => {
+  const page = await owner.openList();
+  await setOnline(page, false);
+  const hash = await page.evaluate(async (id) => {
+    // The table then has several leaves, so its root has none of the file's bytes.
+    const content = Uint8Array.from({ length: 5_000_000 }, () => Math.random() * 256);
+    const hash = await window.client.addAttachment(content);
+    await window.mutate('add_photo', { id, hash });
+    await window.client.close();
+    return hash;
+  }, owner.itemIds[0]);
+  const zeroRootPage = async () => {
+    const root = await navigator.storage.getDirectory();
+    const directory = await root.getDirectoryHandle('muster-test');
+    const file = await directory.getFileHandle('store-attachments');
+    const stream = await file.createWritable({ keepExistingData: true });
+    await stream.write({ type: 'write', position: 5 * 16384, data: new Uint8Array(4096) });
+    await stream.close();
+  };
+  // The browser releases the worker's files some time after the client has closed.
+  await expect(() => page.evaluate(zeroRootPage)).toPass();
+
+  await reopenClient(page, { ...owner.options, isOnline: true });
+  const sql = 'SELECT length(muster.read_attachment($1)) AS size';
+  await expect.poll(() => cluster.runSql(sql, hash)).toEqual([{ size: 5_000_000 }]);
 });
 
 test('a file is added whole although the owning tab ends meanwhile, and a larger one is refused', async ({

@@ -43,8 +43,25 @@ function openFile(name: string): AccessHandle & { flush(): void } {
 function syncDirectory(path: string): void {
   if (process.platform === 'win32') return;
   const descriptor = fs.openSync(path, 'r');
-  fs.fsyncSync(descriptor);
-  fs.closeSync(descriptor);
+  try {
+    fs.fsyncSync(descriptor);
+  } finally {
+    fs.closeSync(descriptor);
+  }
+}
+
+/** This opening, or one that was killed, may have created any ancestor of `path`. */
+function syncAncestors(path: string): void {
+  const parent = dirname(path);
+  if (parent === path) return;
+  try {
+    syncDirectory(parent);
+  } catch (error) {
+    // The opening has created nothing in a directory that is private or cannot be synced.
+    const { code = '' } = error as NodeJS.ErrnoException;
+    if (!['EACCES', 'EPERM', 'EINVAL', 'EROFS', 'ENOTSUP'].includes(code)) throw error;
+  }
+  syncAncestors(parent);
 }
 
 async function loadWebSocket(): Promise<typeof WebSocket> {
@@ -63,7 +80,8 @@ async function loadWebSocket(): Promise<typeof WebSocket> {
 
 const Socket = await loadWebSocket();
 const files = STORE_FILE_NAMES.map(openFile);
-[directory, dirname(directory)].forEach(syncDirectory);
+syncDirectory(directory);
+syncAncestors(directory);
 try {
   const openDevice = await createOpener(module, files, options);
   const { token, isOnline = true } = options.settings;
