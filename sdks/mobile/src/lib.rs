@@ -15,7 +15,7 @@ use muster_client::{Catalog, Client, DeliveryLog, Error, Event, Events, Options,
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-pub use crate::react_native::call_bridge;
+pub use crate::react_native::{call_bridge, close_bridge};
 use crate::records::{
     Activity, CoreCall, CoreError, CoreResult, Download, PendingWrite, Rejection, SyncStatus,
     Verdict,

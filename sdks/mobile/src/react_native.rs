@@ -21,6 +21,8 @@ const UNREAD_BATCH_COUNT_MAX: usize = 256;
 
 static STORES: Mutex<BTreeMap<u32, Arc<Store>>> = Mutex::new(BTreeMap::new());
 static NEXT_STORE_ID: AtomicU32 = AtomicU32::new(1);
+/// The calls of [`close_bridge`]. It changes only under the lock of [`STORES`].
+static RELOAD_COUNT: AtomicU32 = AtomicU32::new(0);
 
 struct Store {
     /// The caller sends a request only after the response to the previous one.
@@ -51,8 +53,9 @@ enum Call {
 /// `receive` the device's lines, each after a line feed.
 #[uniffi::export]
 pub async fn call_bridge(call: String) -> String {
+    let reload_count = RELOAD_COUNT.load(Ordering::Relaxed);
     let result = match serde_json::from_str(&call) {
-        Ok(call) => RUNTIME.spawn(run_call(call)).await.unwrap_or_else(|panic| {
+        Ok(call) => RUNTIME.spawn(run_call(call, reload_count)).await.unwrap_or_else(|panic| {
             Err(Error::Store(format!("the native module has failed: {panic}")))
         }),
         Err(error) => Err(Error::InvalidOption(error.to_string())),
@@ -63,17 +66,22 @@ pub async fn call_bridge(call: String) -> String {
 /// Starts to close every store, because its JavaScript runtime has ended, as at a reload.
 #[uniffi::export]
 pub fn close_bridge() {
-    std::mem::take(&mut *lock_stores()).values().for_each(|store| store.close_request.notify_one());
+    let mut stores = lock_stores();
+    RELOAD_COUNT.fetch_add(1, Ordering::Relaxed);
+    std::mem::take(&mut *stores).values().for_each(|store| store.close_request.notify_one());
 }
 
 fn lock_stores() -> MutexGuard<'static, BTreeMap<u32, Arc<Store>>> {
     STORES.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-async fn run_call(call: Call) -> Result<String, Error> {
+/// `reload_count` is the value of [`RELOAD_COUNT`] when the call was made.
+async fn run_call(call: Call, reload_count: u32) -> Result<String, Error> {
     let find_store = |id| lock_stores().get(&id).cloned().ok_or(Error::Closed);
     match call {
-        Call::Open(arguments) => return Ok(json!({"id": open_store(arguments).await?}).to_string()),
+        Call::Open(arguments) => {
+            return Ok(json!({"id": open_store(arguments, reload_count).await?}).to_string());
+        }
         Call::Receive { id } => return receive_batches(&*find_store(id)?).await,
         Call::Send { id, request } => {
             find_store(id)?.requests.send(request).map_err(|_| Error::Closed)?
@@ -91,7 +99,7 @@ async fn run_call(call: Call) -> Result<String, Error> {
     Ok("{}".into())
 }
 
-async fn open_store(arguments: OpenArguments) -> Result<u32, Error> {
+async fn open_store(arguments: OpenArguments, reload_count: u32) -> Result<u32, Error> {
     let options = arguments.into_options()?;
     if let Some(directory) = options.store_path.parent() {
         std::fs::create_dir_all(directory)
@@ -112,7 +120,13 @@ async fn open_store(arguments: OpenArguments) -> Result<u32, Error> {
         drop(release_sender);
     });
     let id = NEXT_STORE_ID.fetch_add(1, Ordering::Relaxed);
-    lock_stores().insert(id, Arc::new(store));
+    let mut stores = lock_stores();
+    // No runtime is left that could close the store.
+    if RELOAD_COUNT.load(Ordering::Relaxed) != reload_count {
+        store.close_request.notify_one();
+        return Err(Error::Closed);
+    }
+    stores.insert(id, Arc::new(store));
     Ok(id)
 }
 
