@@ -75,6 +75,8 @@ pub(crate) struct Overlay {
     pub last_write: Arc<Write>,
     /// The positions after the result's own from which the device has data.
     pub newer_positions: Vec<Position>,
+    /// Those of the results with the same root table that are behind this one, unless it is a count.
+    pub older_positions: Vec<Position>,
     /// The subscribed results with the same root table that are not older than this one.
     pub peers: Vec<Arc<Snapshot>>,
     /// For a derived result that may have taken a retained row from its parent, the parent's positions since it last

@@ -186,7 +186,13 @@ impl Reader<'_> {
                 && other.state >= result.state
                 && other.rows.is_some()
         });
+        let older_results = self.store.snapshots.values().filter(|other| {
+            other.view.query.get_root_table() == result.view.query.get_root_table()
+                && other.state < result.state
+                && !result.view.query.is_count()
+        });
         Overlay {
+            older_positions: older_results.map(|other| other.get_position()).collect(),
             pending: self.pending.clone(),
             last_write: unreflected.last().expect("an overlay has a write").clone(),
             newer_positions: positions.into_iter().filter(|p| p.state > result.state).collect(),

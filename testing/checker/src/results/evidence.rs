@@ -267,6 +267,10 @@ pub(super) fn list_origins(
     }
     for position in departure_positions {
         origins.entry(position).or_default().is_own = true;
+        // The newest copy of a row that has left may be that of a list that has since fallen behind.
+        for &older in overlay.older_positions.iter().filter(|&&older| older > position) {
+            origins.entry(older).or_default();
+        }
     }
     for &position in &overlay.newer_positions {
         origins.entry(position).or_default().is_newer = true;

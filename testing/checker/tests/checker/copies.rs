@@ -129,3 +129,23 @@ async fn reassigned_row_returns_only_to_a_full_window_that_awaits_confirmation()
         assert_eq!(run.list_broken_rules().await, expected, "{last_id} {is_awaiting}");
     }
 }
+
+/// Item 1 runs out, and stays for its write. The only list that has its next quantity then falls behind.
+#[tokio::test]
+async fn kept_row_has_the_copy_of_a_list_that_is_behind() {
+    for (quantity, expected) in [(-3, &[][..]), (-4, &[Rule::Ghost])] {
+        let mut run = Run::start_with_query("my_stocked_items").await;
+        run.show_checkpoint(0, &[(1, 5), (2, 5)]);
+        run.save_mutation("touch_item", 1);
+        run.show_rows(&[(1, 5), (2, 5)]);
+        run.run_sql("UPDATE items SET quantity = -3 WHERE id = 1");
+        run.subscribe("my_items");
+        run.show_checkpoint(0, &[(1, -3), (2, 5)]);
+        run.run_sql("UPDATE items SET quantity = -4 WHERE id = 1");
+        run.run_sql("UPDATE items SET quantity = -5 WHERE id = 1");
+        run.select_subscription(0);
+        run.result.is_awaiting_confirmation = true;
+        run.show_checkpoint(0, &[(1, quantity), (2, 5)]);
+        assert_eq!(run.list_broken_rules().await, expected, "{quantity}");
+    }
+}
