@@ -135,6 +135,7 @@ impl<'a> LoggedClient<'a> {
                 && (!is_large_set || self.context.config.workload.check.set_row_count_max > 0),
             is_full: self.plan.is_full,
             confirmed_watermark: None,
+            is_opened_online: self.is_connected,
             confirmed_lsn: None,
             previous_lsn: None,
             result: None,

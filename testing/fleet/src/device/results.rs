@@ -29,6 +29,8 @@ pub struct TrackedQuery {
     pub is_full: bool,
     /// The watermark of the last checkpoint since the link returned.
     pub confirmed_watermark: Option<MutationId>,
+    /// The device was connected at the subscription, so its first checkpoint has changes of any age.
+    pub is_opened_online: bool,
     /// The positions of the subscription's last checkpoint and of the one before.
     pub confirmed_lsn: Option<u64>,
     pub previous_lsn: Option<u64>,
@@ -64,8 +66,9 @@ impl TrackedQuery {
         let last = self.result.replace(result.clone());
         let last_rows = last.as_deref().map(get_logged_rows).unwrap_or_default();
         let (rows, mut delta) = (get_logged_rows(&result), RowDelta::default());
-        let is_observed =
-            self.is_observed && last.as_ref().is_some_and(|last| last.position.is_some());
+        let is_observed = self.is_observed
+            && (self.previous_lsn.is_some() || !self.is_opened_online)
+            && last.as_ref().is_some_and(|last| last.position.is_some());
         let differences = rows.list_differences(&last_rows);
         let mut added_hashes = Vec::with_capacity(differences.len());
         for difference in differences {
