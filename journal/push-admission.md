@@ -36,7 +36,7 @@ These runs had S1's 119,819 writes, cheaper writes and all the changes below, bu
 | S5. It followed an interrupted run, and the device hosts were over 70% busy | 1.90 / 6.08 | 40 | 45.9; 63 | 7.1 | 19 |
 
 The primary is saturated in all three, so each further CPU second is a queue. S3 needed only about 22 sessions at a time, and S5's further ones made its writes dearer. The threshold
-was raised to 60 ms after these runs, and that was not timed. A run with 500 writes on each of 1,200 devices did not end within its limit of 230 s, and left no output, so T5 is not measured.
+was raised to 60 ms after these runs, and that was not timed. A run with 500 writes on each of 1,200 devices did not end within its limit of 230 s, and left no output, so T5 is not measured. [Later runs](heaviest-loads.md) have that case, and a gain from borrowing.
 
 ## Changes
 

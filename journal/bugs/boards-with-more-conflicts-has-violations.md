@@ -23,19 +23,20 @@ each rule, so the counts can hide another kind. No run had a report of `ExactlyO
 | P2: a touched row is no member, and no write admits it | 2 | The device follows the display rules, which allow this ghost. The checker is stricter |
 | P3: a list lacks a row that is beyond its `LIMIT` | 1 | Not established |
 
-**The checker is unchanged, so this workload still fails.** Each gap needs an exemption that still reports a real ghost.
-`crates/overlay/tests/display/trailing_copies.rs` has the device's side of the four that follow.
+The checker has an exemption for each of the four gaps that follow. `testing/checker/tests/checker/copies.rs` shows that each still reports a wrong display, and
+`crates/overlay/tests/display/trailing_copies.rs` has the device's side. Before them, 6 of 8 further runs failed, with 48 reports. With them 1 of 9 did, with one report:
+a derived query opened with its parent's later values, which the checker accepts since.
 
 **The count.** A card with a pending write loses its owner and changes its state. It stays for its write, and is counted by its newest copy, which the large set has.
-[The display rules](../../docs/display-rules.md#old-copies) prescribe both. `check_counts` allows such a row only in a group in which it once matched.
+[The display rules](../../docs/display-rules.md#old-copies) prescribe both. `check_counts` allowed such a row only in a group in which it once matched.
 The first report of each device and group, 32 in all, was recomputed from the history. Each count was at most the SQL's plus the written non-members of that group.
 Each excess had as many written non-members whose state had changed. This is a bound: a count does not log its rows.
 
 **The later values.** A list `state <> 'done'` admits a claimed card. The large set, at a later position, then has it as `done`. The row stays for its undecided claim,
-with that copy's values. `check_differing_row` accepts such a copy only if the SQL lacks the row at the list's own position too.
+with that copy's values. `check_differing_row` accepted such a copy only if the SQL lacked the row at the list's own position too.
 
 **The other list.** A card was reassigned away and back. Of two lists that are ahead of the reopened one, the older excludes the card and the newer has it. The device
-follows the newer. `find_ghost` accepts any of them as evidence.
+follows the newer. `find_ghost` took any of them as evidence, also if the write's image was newer.
 
 **The touched row.** A checkpoint removes a reassigned card from a full window, and a write within 1 ms sets its sort key. The write's image is from the large set,
 which trails and lacks that column. The card returns, marked as pending in a result that awaits confirmation, until the next checkpoint, about 0.2 s later. A row that
@@ -43,6 +44,11 @@ has only left a window is not disproved: the test has two databases with equal m
 
 **Beyond the limit.** Ten rows with a predicted `now()` made a reopened list of `LIMIT 8` show 18. A card that was claimed while it was closed belonged at rank 15, and was
 missing, although later rows were shown. Its newest image probably left its rank unproven. It has no test.
+
+It did not occur in the 17 further runs.
+
+**One of those runs had a P3 that is the device's.** A `NOT EXISTS` list was behind, and a pending deletion of a comment had admitted a card. The office reassigned the card, the large set confirmed that, and the list dropped it
+at its old position. The card does not match any more, but the display rules let a row leave only by values of the query's own position. It has no test and no fix, and the checker still reports it.
 
 **Not reproduced: the one P1 report** of the first 14 runs, whose logs were not kept. The notes of those runs have only reports about rows of results. The checker files any
 such report under P1's `Rollback` if a stored rejection concerns the row (`create_problem`), so it may be one of the above. That is not proven.

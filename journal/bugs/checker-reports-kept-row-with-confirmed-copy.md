@@ -1,13 +1,14 @@
-# The checker reports a ghost when a kept row takes a confirmed copy
+# The checker reported a ghost when a kept row took another list's copy
 
-**Open, in the checker. Found by** the checker, in one shard of T5 on c0d76979, which a model ran. The cause is from the device's log and the code; it was not reproduced.
+**In the checker. Found by** the checker, in one shard of T5 on c0d76979 and in `late_verdicts.toml` on two cores, which a model ran.
 
-**How it shows.** Two P2 violations on one device. Others had used up a part, so its row left `depot_stock_by_part_name`, and it stayed there for five pending `log_part` writes. The checker accepted that for 55 s.
-Then a checkpoint brought all 500 verdicts to 14 other lists, and this one followed 4.5 s later. Meanwhile it was `stale` and awaited confirmation, and its row had the quantities that `parts_below_reorder_level` had just confirmed.
-[That is the documented rule](../../docs/display-rules.md): a pending row shows the newest copy. The row left with the list's own checkpoint.
+**How it showed.** P2 violations about a row that had left a list, and stayed there for its pending writes. [It shows the device's newest copy](../../docs/display-rules.md#old-copies), as it did in both cases:
 
-**Cause.** `is_one_image` accepts such a row if it equals an image at another position of the device. `Evidence::select_variant` reads images only where a write is still pending, so a position with every verdict has none.
+- In T5, a checkpoint brought all 500 verdicts to 14 other lists, and this one followed 4.5 s later. Meanwhile its row had the quantities that another list had just confirmed.
+- A job was rescheduled twice. The two other lists with the changed columns were behind the second change, so the row kept the values of the first.
 
-**Fix.** None yet. `select_images` needs the keys that the result's own pending writes target, at a position without writes. That makes the checker accept more, so it needs a test in both directions, for which there was no time.
+**Cause.** `is_one_image` accepts such a row if it equals an image at another position of the device. The checker read no image at a position that has every verdict, and none at the position of a list that is behind.
 
-**Test.** None. It needs a list that lags behind another one past the last verdict, which took a saturated shard.
+**Fix.** It reads the images of the result's own written rows at every position, and adds the positions of older lists that follow the row's departure.
+
+**Tests.** `kept_row_takes_the_copy_of_a_list_that_has_every_verdict` and `kept_row_has_the_copy_of_a_list_that_is_behind`. Each also has a value that no list had, which is still a ghost.

@@ -1,15 +1,14 @@
-# A light device stays current on a saturated host
+# A light device stayed current on a saturated host
 
-**Open, probably in the simulator. Found by** the checker, in one shard of T5 on c0d76979, which a model ran. `../scale-0.4.0.md` has an earlier case. The cause is inferred; it was not reproduced.
+**In the simulator. Found by** the checker, in one shard of T5 on c0d76979 and on 479790f9, which a model ran. `../scale-0.4.0.md` has an earlier case.
 
-**How it shows.** Five P5 violations, on one device at one moment: results were `current` although they lacked a change from over 5 s before. The device's host was 97% busy, and the run's times were invalid for that reason.
-The log has no event of the SDK from 55.05 to 60.39 s, but four probes of the application. A checkpoint and the `stale` results then came together.
-T5 on 479790f9 had nine more, on four devices of hosts that were as busy. The one log that was read has the same gap, from 64.8 to 69.8 s, with two probes in it.
+**How it showed.** P5 violations on a few devices of hosts that were 97% busy: results were `current` although they lacked a change from over 5 s before.
+It repeated with 600 light devices of 500 writes each on 4 cores. Two large sets were `current` at two probes, 1.4 s apart. Their `stale` notification came 2.3 s after the first probe, with a time of confirmation 6.1 s before it. So their deadline was right, and had passed.
 
-**Cause.** A full device runs each step on a blocking thread, and its driver [expires results meanwhile](stalled-disk-keeps-result-current.md). A light one runs the step inside the driver (`Driver::run_device`), on a runtime
-that 1,000 devices share. So a driver expires nothing during its own step, or while it waits for a worker that runs another device's, and the probe's task can run on a third. An application that blocks the runtime of a full
-device could see the same; that was not tried.
+**Cause.** A full device runs each step on a blocking thread, and its driver [expires results meanwhile](stalled-disk-keeps-result-current.md). A light one runs the step inside the driver, on a runtime
+that hundreds of devices share, so its notifications are late. `Subscription::get_result` expires a result without the driver, but the probe judged only the notifications.
+An application that blocks the client's runtime gets late notifications too, and a right `get_result`.
 
-**Fix.** None in the code. `plans/shard_overload.toml` spreads the reconnecting devices over twice the hosts, and has not been run in that form.
+**Fix.** A light device's probe also calls `get_result`, and names the results that it has expired. Full devices are judged as before. The saturated run was not repeated with the fix; two runs at 60% of 19 cores had no violation.
 
-**Test.** None.
+**Test.** `probe_excuses_only_the_results_whose_getter_has_expired_them`.

@@ -9,4 +9,4 @@ A debug build checks the queue's invariants after each change.
 
 **Cost.** None was measured.
 
-**Test.** The queue's tests and the deterministic simulation run the checks. The recovery has no test, because nothing can cause the panic.
+**Test.** The queue's tests and the deterministic simulation run the checks. `pushes_are_retried_and_apply_once_after_a_panic_of_the_queue` causes the panic with a test fault.

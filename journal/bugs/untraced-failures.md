@@ -5,20 +5,18 @@ Found by the project's own checks, which a model ran. None has a cause, a fix or
 | Run | What it showed |
 |---|---|
 | `storm_faults.toml` on 4460ae7, at a load average of up to 480 on 32 cores | 40 of 500 devices missed the deadline. Its one ghost is probably `rejected-claim-left-a-ghost.md`. On a quiet machine, 0ad542b passed with 486,557 results, and `../fault-tests.md` has a later pass. |
-| A run with late verdicts on b9b0b7c, at a load average above 100 | 33 of 60 devices missed the deadline, with violations of P1 and P4 that may follow from that. `late_verdicts.toml` passed on 4e56893, at a load average of about 65. |
 | The test of `boards.toml`, at a load average of about 55 | It failed once, and its output was not kept. The next 16 runs passed. |
 | The independent record of writes, on b9b0b7c | A join that had just been subscribed again briefly lacked a pending insert. |
 | One node restarted empty under 5,000 devices, twice, at load averages of 130 to 290 | No result was wrong, but 25 and 404 devices were `stale` at the end. Those examined had been confirmed in the run's last seconds. `../cold-start.md` has the runs. |
-| `overload.toml` shortly before 98b0083, at a load average of about 250 | 52 of 130 devices missed the deadline. The only violations were of the two rules that report unfinished writes and lists. Their offline writes had also taken several times as long as in the run that passed, so the load is the likely cause. It [happened again](../fault-tests.md#the-matrix-after-the-new-write-path) on 33f35235. |
 | 37 quick promise checks shortly after 55ffd128, with other seeds and a workload that preferred pending rows | In one, a count had one job more than its list, which is a [limit of an offline result](../../docs/display-rules.md#limits-of-an-offline-result). In another, a claim of a closed job rightly took it out of the closed jobs, which the checker does not expect. |
-| `node_partition_long.toml` and `relay_node_partition_long.toml` on ea1082bc | Both passed, with a freshness maximum of 16.9 s, where the first's p99 was 5.1 s. A further run, with logs, had 5.9 s. The metric charges a change that no list has shown to the row's next change, and both runs have one seed, so that is the likely cause. |
-| `partition_hang.toml` and `partition_overflow.toml` on ea1082bc | Both passed, and the node detected the fault, but no device was delayed. A fault chooses its node by open files, and always hits the first partition, which probably had no device. These runs say nothing about devices, and nor did one of each on the node with the most open files. With two nodes of one partition each, the hang passed and delayed lists by 10.6 s. The overflow then ended with an error because the node did not report it, probably since one partition's queue is four times as large. |
 | One shard of T5 on 479790f9, on separate machines | 99% of the devices had their lists after 131 s, and the last after 173 s, although all machines were idle from 145 s. It kept one connection, and got 448 kB in 128 s, with checkpoints up to a minute old. The nodes' tunnels had dropped 4 to 5% of their packets since their start, so TCP's backoff is the suspect. No socket was inspected. |
+| `late_verdicts.toml` on two busy cores | A change took 32 s. [The run](../heaviest-loads.md#the-freshness-maxima) had lists that no checkpoint named for 22 s, and a device that stored none for 20 s. |
 
 These have a probable cause, from logs and code, and no test of their own:
 
-- [`boards.toml` with more conflicts has violations](boards-with-more-conflicts-has-violations.md). One report of P1 was not reproduced.
-- In T5, [results stayed `current` on saturated device hosts](light-device-stays-current-on-a-saturated-host.md), and [the checker reported a kept row as a ghost](checker-reports-kept-row-with-confirmed-copy.md).
+- [`boards.toml` with more conflicts has violations](boards-with-more-conflicts-has-violations.md). One report of P1 and one of P3 were not reproduced, and one of P3 is the device's.
+
+[Runs under a CPU quota](../heaviest-loads.md#under-a-cpu-quota) trace the missed deadlines of `overload.toml` and `late_verdicts.toml`.
 
 ## Seen by the independent tests of 0.4.0
 
