@@ -78,8 +78,8 @@ The metric charged two things to a commit that are not its delay, and no longer 
 | Cause | Seen in |
 |---|---|
 | A list that was opened later showed the row's change for the first time | `boards.toml` with many query changes: 396 of 849 samples, and the five longest, of 22 to 26 s |
-| No list showed the commit, and the row's next change counted | `overload.toml`: the longest sample, of 23.3 s |
+| No list showed the commit, and the row's next change counted | Empty nodes, one dominant depot, many query changes and a wiped node: 24.0 s, where the longest real delay was 4.4 s. 100 full backlogs, a failover and a relay paused for 20 s: 38.6 s, and 27.1 s |
 
-The earlier maxima of 17, 23 and 99 s have no logs, so it is not proven that these caused them. The two partitions of 20 s had 5.7 s.
+The second row has smaller forms of the runs with maxima of 23 and 99 s. Those runs and the one with 17 s kept no logs, so their cause is not proven. The partitions of 20 s had 5.7 s in the matrix, and 7.9 s on 2 cores.
 
 **One real maximum is above 30 s:** 32 s in `late_verdicts.toml` on 2 cores, of which the lock is 8 s. On that device, several lists were absent from every checkpoint for 22 s. Another stored no checkpoint for 20 s, until it had all its verdicts. Neither was traced further.
