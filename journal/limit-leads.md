@@ -20,7 +20,7 @@ A model collected these from a review of 0.4.0 and from this journal. The failur
 | With 1,000 tables, a deployment takes 330 s and a DDL statement 0.7 s | Confirmed: with 100 and 300 published tables, the first deployment took 7 and 19 s, and a statement 0.1 and 0.15 s. Later deployments skip the published tables. The rest is open, because `muster.table_states` reads all tables' conflicts for any one. |
 | A pending array element takes 6 kB on the device | Confirmed, and linear: 5.9 kB each for 100,000, against 2.4 kB for a write of one row. Each is a copy of its statement. Not changed. |
 | Nodes that renew late shrink the divisor of the connections | Fixed in 0.4.0, and [still without a test](bugs/racy-scripts.md) |
-| A list stayed stale in 1 of 52 runs of `array_without_binary_output.py` | Its inferred cause was fixed in 0.4.0. |
+| A list stayed stale in 1 of 52 runs of `array_without_binary_output.py` | Not reproduced in 18 runs on a busy machine. Its inferred cause was fixed in 0.4.0. |
 | A re-executed query stays `stale` once the budget is used up | [Fixed](bugs/stall-exhausts-reexecution-budget.md) |
 | `VersionStore::resume` drops shared versions early | [Fixed](storm-pipeline.md) |
 | New sessions exceed the push limit | [Fixed](bugs/new-sessions-escaped-the-push-limit.md) |

@@ -50,6 +50,7 @@ A node that reads a healthy relay has no such evidence, and kept its devices: a 
 
 A probe starts when a statement has waited 1 s for its connection, and repeats every 2 s while the link is slow. It costs a connection and 512 kB each way, and an idle node nothing.
 A node publishes the result, and no node sends devices to a slow one, so nodes whose links are all slow keep theirs. `relay_subscriber_ignores_slow_database_link.py` takes 9 s in all.
+In single runs by hand, a node that ran for a fiftieth of the time found a fast link fast, with turns of 1, 4 and 20 ms. With two slow nodes the device moved once, and its list of 23 s took 27 s.
 
 ## Lost connections
 

@@ -37,7 +37,7 @@ use crate::shards::Shards;
 use crate::{Config, Limits, ServerError};
 
 pub(crate) const STREAM_LOST: &str = "the node is not following the change stream";
-const STREAM_SLOW: &str = "the node receives the change stream more slowly than other nodes";
+const STREAM_SLOW: &str = "the node's link to the database is slower than those of other nodes";
 const REVOCATIONS_UNKNOWN: &str = "the node cannot read the revocations";
 /// How long a node serves without having read the revocations. It exceeds a statement's timeout.
 const REVOCATION_AGE_MAX: Duration = Duration::from_secs(10);
