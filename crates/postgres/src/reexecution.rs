@@ -29,9 +29,8 @@ const HEADER_SQL: &str = "
            ARRAY(SELECT muster.get_table_facts(schema_name, table_name, version) FROM unnest($1, $2, $3) AS tables (schema_name, table_name, version)),
            (SELECT max(deployment)::bigint FROM muster.catalogs)";
 const SETTINGS_SQL: &str = "SELECT count(pg_catalog.set_config(name, value, true)) FROM unnest($1, $2) AS settings (name, value)";
-/// The classes of the errors that no row causes: connection, transaction state, rollback, syntax and privileges, resources,
-/// locks, intervention, and system errors.
-const ROWLESS_ERROR_CLASSES: [&str; 8] = ["08", "25", "40", "42", "53", "55", "57", "58"];
+/// The classes of the errors that no row causes: connection, transaction state, rollback, resources, locks, intervention, and system errors.
+const ROWLESS_ERROR_CLASSES: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
 const COUNTERS_SQL: &str = "SELECT muster.read_access_counters()::text";
 /// A table that the transaction has read, and that is not among the names `$1`. The rollback of a subtransaction releases
 /// its locks, so a table also counts if it was scanned since [`COUNTERS_SQL`] has returned `$2`.
@@ -63,9 +62,15 @@ pub(crate) async fn run_reexecution(
             result = run_transaction(session, request, adaptations, false).await;
         }
         let code = result.as_ref().err().and_then(Error::get_code);
-        if code.is_none_or(|code| ROWLESS_ERROR_CLASSES.contains(&&code.code()[..2]))
-            || adaptations.get_executable(&request.plan)?.prefiltered_sql.is_none()
-        {
+        let Some(code) = code.filter(|code| !ROWLESS_ERROR_CLASSES.contains(&&code.code()[..2]))
+        else {
+            return result;
+        };
+        let executable = adaptations.get_executable(&request.plan)?;
+        // The nodes' role must not supply a privilege that the query's role lacks.
+        let is_denied =
+            executable.is_prefiltered_without_role && *code == SqlState::INSUFFICIENT_PRIVILEGE;
+        if is_denied || executable.prefiltered_sql.is_none() {
             return result;
         }
         run_transaction(session, request, adaptations, true).await

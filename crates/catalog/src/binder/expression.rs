@@ -559,6 +559,11 @@ impl Binder<'_> {
         line: usize,
     ) -> Result<Typed> {
         let types: Vec<_> = arguments.iter().map(|argument| argument.value_type.clone()).collect();
+        let has_array = types.iter().any(|item| matches!(item, Some(Type::Array(_))));
+        if name == "array" && has_array && self.can_delegate() {
+            let message = "an array with more than one dimension is not supported";
+            return Err(Problem::unsupported(line, message, "use jsonb_build_array"));
+        }
         // The other arguments of these functions determine the type of an unknown one.
         let has_common_type =
             matches!(name, "coalesce" | "greatest" | "least") && types.iter().any(Option::is_some);

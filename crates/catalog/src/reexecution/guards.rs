@@ -157,6 +157,8 @@ impl<'t> Translator<'_, 't> {
             (_, Some(_)) if is_predicate && operator.contains('~') && reads_second => {
                 (operator, false)
             }
+            // Two records can have different columns.
+            (_, Some((name, _))) if name.starts_with("record_") => (name, true),
             (_, Some(_)) if is_predicate => return,
             (_, Some(_)) if DIVISION_OPERATORS.contains(&operator) => {
                 (operator, !reads_second || node.get_list("args").get(1).is_some_and(is_nonzero))

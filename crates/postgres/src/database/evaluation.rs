@@ -130,8 +130,12 @@ async fn run_row_statements(
 
 fn decode_result(operation: &Operation, result: Option<Binary>) -> Result<Value, Error> {
     let Some(Binary(bytes)) = result else { return Ok(Value::Null) };
-    Value::from_postgres_binary(operation.get_result_type(), bytes)
-        .map_err(|error| Error::Interrupted(format!("invalid result: {error}")))
+    // Such as an array of two dimensions, which another attempt would return again.
+    Value::from_postgres_binary(operation.get_result_type(), bytes).or_else(|error| match operation
+    {
+        Operation::Evaluate { catches_errors: true, .. } => Ok(Value::Unknown),
+        _ => Err(Error::QueryFailed(format!("the result of an expression: {error}"))),
+    })
 }
 
 /// A parameter of [`Operation::to_row_sql`], in binary format.
