@@ -58,6 +58,10 @@ def copied_shard(cluster, _):
     shard_set.run_command("fence", 2)
     shard_set.run_command("assign", 2, 2)
     require_keys(copy, [2])
+    copy.run_sql("""BEGIN; CREATE FUNCTION touch_job() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            UPDATE jobs SET title = 'touched' WHERE id = OLD.job_id; RETURN NULL; END $$;
+        CREATE TRIGGER touch_job AFTER DELETE ON notes FOR EACH ROW EXECUTE FUNCTION touch_job();
+        DELETE FROM muster.outdated_keys WHERE shard_key = '1'; DELETE FROM notes WHERE id = 1; DELETE FROM jobs WHERE id = 1; ROLLBACK""")
     copy.run_sql("ALTER TABLE jobs RENAME region_id TO area_id; UPDATE jobs SET title = 'new' WHERE id = 4; INSERT INTO notes VALUES (5, 4)")
 
 

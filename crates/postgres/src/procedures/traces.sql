@@ -26,22 +26,61 @@ BEGIN
     SET LOCAL jit = off;
 END $$;
 
+CREATE OR REPLACE FUNCTION muster.count_fetched_rows(id oid, is_index boolean) RETURNS bigint LANGUAGE sql
+RETURN pg_stat_get_xact_tuples_fetched(id) + CASE WHEN is_index THEN 0 ELSE pg_stat_get_xact_tuples_returned(id) END;
+
+-- Per member and index of the tables `names`, its `scans` and the rows `fetched`. The trigger of a shard key calls it before its own reads.
+CREATE OR REPLACE FUNCTION muster.count_reads(names text[]) RETURNS jsonb LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+    table_ids oid[] := ARRAY(
+        WITH RECURSIVE members (id) AS (SELECT to_regclass(unnest(names))::oid UNION SELECT inhrelid FROM members JOIN pg_inherits ON inhparent = id) TABLE members);
+BEGIN
+    RETURN (
+        SELECT jsonb_agg(jsonb_build_object('id', id, 'is_index', is_index, 'scans', pg_stat_get_xact_numscans(id), 'fetched', muster.count_fetched_rows(id, is_index)))
+        FROM (SELECT unnest(table_ids), false UNION ALL SELECT indexrelid, true FROM pg_index WHERE indrelid = ANY (table_ids)) AS relations (id, is_index));
+END $$;
+
+-- Hides from muster.read_access_counters the reads since muster.count_reads has returned `old_reads`. A rollback makes them count again.
+CREATE OR REPLACE FUNCTION muster.exclude_reads(old_reads jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    excluded jsonb := current_setting('muster.excluded_reads');
+BEGIN
+    PERFORM set_config('muster.excluded_reads', (excluded || coalesce(jsonb_object_agg(id, jsonb_build_object(
+        'scans', coalesce(earlier.scans, 0) + pg_stat_get_xact_numscans(id) - old.scans,
+        'fetched', coalesce(earlier.fetched, 0) + muster.count_fetched_rows(id, is_index) - old.fetched)), '{}'))::text, true)
+    FROM jsonb_to_recordset(old_reads) AS old (id oid, is_index boolean, scans bigint, fetched bigint),
+         jsonb_to_record(excluded -> id::text) AS earlier (scans bigint, fetched bigint)
+    WHERE pg_stat_get_xact_numscans(id) > old.scans OR muster.count_fetched_rows(id, is_index) > old.fetched;
+END $$;
+
 -- Per relation of the application that this session has used, its `scans`, and the rows `inserted`, `updated`,
--- `deleted` and `fetched`.
+-- `deleted` and `fetched`. From its first call in a transaction on, the triggers of shard keys exclude their reads.
 CREATE OR REPLACE FUNCTION muster.read_access_counters() RETURNS jsonb LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    excluded jsonb := coalesce(nullif(current_setting('muster.excluded_reads', true), ''), set_config('muster.excluded_reads', '{}', true));
+    all_counters jsonb;
 BEGIN
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE configuration_limit_exceeded USING MESSAGE = 'the check of this write needs track_counts = on';
     END IF;
-    RETURN (
+    all_counters := (
         SELECT coalesce(jsonb_object_agg(oid, counters), '{}') FROM pg_class, LATERAL (
             SELECT pg_stat_get_xact_tuples_inserted(oid) AS inserted, pg_stat_get_xact_tuples_updated(oid) AS updated,
                    pg_stat_get_xact_tuples_deleted(oid) AS deleted, pg_stat_get_xact_numscans(oid) AS scans,
-                   pg_stat_get_xact_tuples_fetched(oid) + CASE relkind WHEN 'i' THEN 0 ELSE pg_stat_get_xact_tuples_returned(oid) END AS fetched
+                   muster.count_fetched_rows(oid, relkind = 'i') AS fetched
             OFFSET 0) AS counters
         WHERE (oid >= 16384 OR oid IN ('pg_largeobject'::regclass, 'pg_largeobject_loid_pn_index'::regclass))
           AND relkind IN ('r', 'i', 'm') AND relpersistence <> 't' AND inserted + updated + deleted + fetched + scans > 0
           AND relnamespace NOT IN ('muster'::regnamespace, 'pg_toast'::regnamespace));
+    IF excluded = '{}' THEN
+        RETURN all_counters;
+    END IF;
+    RETURN (
+        SELECT coalesce(jsonb_object_agg(key, counters), '{}')
+        FROM jsonb_each(all_counters), jsonb_to_record(excluded -> key) AS hidden (scans bigint, fetched bigint), LATERAL (
+            SELECT inserted, updated, deleted, own.scans - coalesce(hidden.scans, 0) AS scans, own.fetched - coalesce(hidden.fetched, 0) AS fetched
+            FROM jsonb_to_record(value) AS own (inserted bigint, updated bigint, deleted bigint, scans bigint, fetched bigint)) AS counters
+        WHERE inserted + updated + deleted + counters.fetched + counters.scans > 0);
 END $$;
 
 -- The counts of each table or index `id` since muster.read_access_counters has returned `old_counters`.
@@ -347,7 +386,7 @@ BEGIN
         EXIT WHEN unlocked_counts IS NULL;
     END LOOP;
     PERFORM set_config('muster.is_tracing', 'off', true);
-    -- The run that commits does count those reads. Their predicate locks last, so only a write's last trace may take them.
+    -- The run that commits counts those reads if a subtransaction undoes their exclusion. Their predicate locks last, so only a write's last trace may take them.
     IF trace IS NOT NULL AND NOT (lost_write ? 'doubt' AND checks ?| '{latest_us,known_at_us}')
         AND EXISTS (SELECT FROM pg_trigger WHERE tgname ~ '^muster_(move|guard)_')
     THEN

@@ -47,6 +47,28 @@ pub(super) struct Trigger {
 }
 
 impl Trigger {
+    /// A push must not take the reads of the row's parents, or of the row that replaces it, for those of the application's code.
+    fn format_body(&self, layout: &Layout, table: &Table) -> String {
+        let parents =
+            std::iter::successors(layout.find_parent(table), |child| layout.find_parent(child));
+        let read_tables = parents.chain(layout.is_parent(table).then_some(table));
+        let names = Vec::from_iter(read_tables.map(|table| quote_literal(&table.name)));
+        format!(
+            "#variable_conflict use_column
+             DECLARE muster_reads jsonb;
+             BEGIN
+                {TRACE_EXIT_SQL}
+                IF {} AND current_setting('muster.excluded_reads', true) <> '' THEN muster_reads := muster.count_reads(ARRAY[{}]::text[]); END IF;
+                {}
+                IF muster_reads IS NOT NULL THEN PERFORM muster.exclude_reads(muster_reads); END IF;
+                RETURN NULL;
+             END",
+            !names.is_empty(),
+            names.join(", "),
+            self.statements
+        )
+    }
+
     /// Locks `table` only if it lacks a trigger. The function's settings make the text of a key exact.
     pub async fn create(
         &self,
@@ -59,7 +81,7 @@ impl Trigger {
         let mut sql = format!(
             "CREATE OR REPLACE FUNCTION {function}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
              SET search_path FROM CURRENT SET row_security = off SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 1 AS {};",
-            quote_literal(&format!("#variable_conflict use_column\nBEGIN {TRACE_EXIT_SQL} {} RETURN NULL; END", self.statements))
+            quote_literal(&self.format_body(layout, table))
         );
         let mut triggers = vec![(self.name.clone(), "OR REPLACE", "", "")];
         if layout.has_deferrable_path(table) {
