@@ -10,8 +10,7 @@
 node has checked since the restore, and `muster.outdated_keys`, which a node's check and `muster.separate_copy` fill. A trigger per key, as in a move,
 would need to know the key beforehand. Refusing only after the node's check would have left the writes that come before it, or while the other shard is down.
 
-**Limits.** A `DELETE` of outdated rows is allowed, because nothing else removes them. An independent test showed that a delete trigger
-which updates the parent fails it, so the manual has the key deleted first, in the same transaction. Allowing nested updates would admit those through a view's trigger. Without `shards.toml` nothing says which rows have a key. A copy that 0.4.0 has
+**Limits.** A `DELETE` of outdated rows is allowed, because nothing else removes them. Without `shards.toml` nothing says which rows have a key. A copy that 0.4.0 has
 separated gets the triggers at its next assignment or move; until then, nodes only fence the original's keys there.
 
 **Cost.** A restored shard refuses SQL writes until a node of it runs and every other shard has answered. Its tables have a row trigger until the next
