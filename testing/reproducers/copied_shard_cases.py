@@ -172,6 +172,8 @@ def copy_of_last_release(cluster, has_trigger):
     require_visits(original, devices[0], 1, 2)
     require_visits(copy, devices[1], 2, 3)
     require_promise(poll_until(lambda: copy.run_sql("SELECT count(DISTINCT epoch) FROM muster.clock_marks") == "1", 60), "the copy has the original's epochs")
+    epochs = [set(shard.run_sql("SELECT epoch FROM muster.clock_marks").split()) for shard in shard_set.shards]
+    require_promise(len(epochs[1]) == 1 and epochs[0].isdisjoint(epochs[1]), f"the shards have the epochs {epochs}; expected one for the copy")
     require_promise(copy.run_sql("SELECT shard_key FROM muster.shard_keys WHERE NOT is_fenced") == "2", "the copy offers the original's key")
 
 
