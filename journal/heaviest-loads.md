@@ -77,7 +77,7 @@ The metric charged two things to a commit that are not its delay, and no longer 
 
 | Cause | Seen in |
 |---|---|
-| A list that was opened later showed the row's change for the first time | `boards.toml` with many query changes: 396 of 849 samples, and the five longest, of 22 to 26 s |
+| A list that was opened later showed the row's change for the first time | `boards.toml` with many query changes: 396 of 849 samples. The median fell from 11.7 s to 2.1 and 2.5 s. The maximum stays at 25 s: uplinks stall for 18 s there, and a list that opens without a connection still counts |
 | No list showed the commit, and the row's next change counted | Empty nodes, one dominant depot, many query changes and a wiped node: 24.0 s, where the longest real delay was 4.4 s. 100 full backlogs, a failover and a relay paused for 20 s: 38.6 s, and 27.1 s |
 
 The second row has smaller forms of the runs with maxima of 23 and 99 s. Those runs and the one with 17 s kept no logs, so their cause is not proven. The partitions of 20 s had 5.7 s in the matrix, and 7.9 s on 2 cores.

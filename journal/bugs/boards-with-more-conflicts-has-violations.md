@@ -25,7 +25,7 @@ each rule, so the counts can hide another kind. No run had a report of `ExactlyO
 
 The checker has an exemption for each of the four gaps that follow. `testing/checker/tests/checker/copies.rs` shows that each still reports a wrong display, and
 `crates/overlay/tests/display/trailing_copies.rs` has the device's side. Before them, 6 of 8 further runs failed, with 48 reports. With them 1 of 9 did, with one report:
-a derived query opened with its parent's later values, which the checker accepts since.
+a derived query opened with its parent's later values, which the checker accepts since. Three runs after that passed.
 
 **The count.** A card with a pending write loses its owner and changes its state. It stays for its write, and is counted by its newest copy, which the large set has.
 [The display rules](../../docs/display-rules.md#old-copies) prescribe both. `check_counts` allowed such a row only in a group in which it once matched.
