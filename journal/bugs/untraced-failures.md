@@ -40,3 +40,5 @@ None has a script of its own. The first three are from records of a load under f
 - An undo removed a row from a `LIMIT :count` page twice.
 - A device of 0.4.0 overwrote another writer once after a function's silent skip, beside nodes of both releases. Which node ran the write is unknown.
 - The overlay's histories 1000000111063 and 1000000111611, of 15,000 with hashed counts, have a count that differs from its list while it awaits confirmation.
+- With `suppress_redundant_updates_trigger`, an unchanged row gave `22P02` in a `WITH` statement, and `many_rows` in `UPDATE ... FROM`. 0.4.0 rejects both as `no_row`.
+- `reexecution_cases:released_node_gives_an_error` once failed with a lock timeout of its deployment, on a busy machine.
