@@ -10,6 +10,9 @@
 node has checked since the restore, and `muster.outdated_keys`, which a node's check and `muster.separate_copy` fill. A trigger per key, as in a move,
 would need to know the key beforehand. Refusing only after the node's check would have left the writes that come before it, or while the other shard is down.
 
+The first version listed the unchecked keys in a view, which kept `pg_restore --clean` of an earlier dump from dropping `muster.shard_keys`.
+`dump_of_last_release_blocks_deployment.py` showed that.
+
 **Limits.** A `DELETE` of outdated rows is allowed, because nothing else removes them. Without `shards.toml` nothing says which rows have a key. A copy that 0.4.0 has
 separated gets the triggers at its next assignment or move; until then, nodes only fence the original's keys there.
 

@@ -37,7 +37,7 @@ def check(cluster, has_trigger):
     device.run_mutation("rename_job", id=1, seen=2, title="device")
 
     restore_base_backup(original, backup_directory)
-    original.wait_for_value("SELECT count(*) FROM muster.unchecked_keys", 0)
+    original.wait_for_value("SELECT count(*) FROM muster.list_unchecked_keys()", 0)
     original.run_sql("UPDATE jobs SET title = 'office', revision = 2")
     device.set_online(True)
     codes = [rejection["code"] for rejection in wait_for_verdicts(device)]

@@ -31,7 +31,7 @@ def restored_shard(cluster, _):
     restore_base_backup(source, backup_directory)
     require_keys(source, [])
     target.database.start()
-    source.wait_for_value("SELECT count(*) FROM muster.unchecked_keys", 0)
+    source.wait_for_value("SELECT count(*) FROM muster.list_unchecked_keys()", 0)
     require_keys(source, [2])
     shard_set.run_command("fence", 1)
     shard_set.run_command("assign", 1, 1)

@@ -110,7 +110,7 @@ async fn drop_expired_triggers(client: &Client) -> Result<(), Error> {
         AND NOT EXISTS (SELECT FROM muster.restores WHERE declared_at > now() - interval '30 days')
         UNION ALL SELECT format('DROP FUNCTION IF EXISTS %s CASCADE', tgfoid::regprocedure)
         FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid WHERE (tgname, tgparentid) = ('muster_guard_outdated', 0)
-        AND pg_has_role(proowner, 'USAGE') AND NOT EXISTS (TABLE muster.unchecked_keys UNION ALL SELECT shard_key FROM muster.outdated_keys)";
+        AND pg_has_role(proowner, 'USAGE') AND NOT EXISTS (SELECT * FROM muster.list_unchecked_keys() UNION ALL SELECT shard_key FROM muster.outdated_keys)";
     for row in client.query(sql, &[]).await? {
         let sql =
             format!("SET LOCAL lock_timeout = {}; {}", LOCK_TIMEOUTS_MS[0], row.get::<_, &str>(0));

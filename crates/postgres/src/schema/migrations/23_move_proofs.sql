@@ -87,23 +87,25 @@ CREATE TABLE muster.outdated_keys (
     is_refused boolean NOT NULL DEFAULT true
 );
 
--- The keys that this shard has listed since a restore, and that another shard may have.
-CREATE VIEW muster.unchecked_keys AS
-SELECT shard_key FROM muster.shard_keys
-WHERE NOT is_fenced AND checked_restore_us IS DISTINCT FROM (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores);
+-- The keys that this shard has listed since a restore, and that another shard may have. A view would keep
+-- `pg_restore --clean` of an earlier dump from dropping its tables.
+CREATE FUNCTION muster.list_unchecked_keys() RETURNS TABLE (shard_key text) LANGUAGE sql STABLE AS $$
+    SELECT shard_key FROM muster.shard_keys
+    WHERE NOT is_fenced AND checked_restore_us IS DISTINCT FROM (SELECT muster.get_microseconds(max(declared_at)) FROM muster.restores)
+$$;
 
 -- The operator may delete outdated rows.
 CREATE FUNCTION muster.list_refused_keys(is_deletion boolean) RETURNS text[] LANGUAGE plpgsql AS $$
 BEGIN
     RETURN ARRAY(
-        SELECT shard_key FROM (TABLE muster.unchecked_keys UNION ALL SELECT shard_key FROM muster.outdated_keys WHERE is_refused AND NOT is_deletion) AS keys
+        SELECT shard_key FROM (SELECT * FROM muster.list_unchecked_keys() UNION ALL SELECT shard_key FROM muster.outdated_keys WHERE is_refused AND NOT is_deletion) AS keys
         WHERE NOT muster.is_moving_key(shard_key));
 END $$;
 
 -- A trigger calls it while a changed row has one of `refused_keys`. It waits 2 s in all for a running node's check.
 CREATE FUNCTION muster.wait_for_key_check(refused_keys text[], attempt integer) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT EXISTS (TABLE muster.unchecked_keys) THEN
+    IF NOT EXISTS (SELECT * FROM muster.list_unchecked_keys()) THEN
         -- The check may have ended since the trigger read the keys.
         IF refused_keys <@ muster.list_refused_keys(false) THEN
             RAISE object_in_use USING CONSTRAINT = 'muster_moved_key', MESSAGE = 'another shard has the shard key of the row',
@@ -138,6 +140,6 @@ BEGIN
         SELECT grantee::regrole FROM pg_class, aclexplode(relacl)
         WHERE oid = 'muster.rejections'::regclass AND privilege_type = 'INSERT' AND grantee NOT IN (0, relowner)
     LOOP
-        EXECUTE format('GRANT SELECT ON muster.source_epochs, muster.outdated_keys, muster.unchecked_keys TO %s', node_role);
+        EXECUTE format('GRANT SELECT ON muster.source_epochs, muster.outdated_keys TO %s', node_role);
     END LOOP;
 END $$;
