@@ -87,6 +87,21 @@ The host withheld more CPU from the newer build, so the size of the gap is uncer
 | 0.4.0 | 1.16, 0.33, 0.44 | 2.53, 0.59, 0.74 | 49.2, 41.7, 46.1 | 2, 2, 9 |
 | 3142f458 | 0.67, 0.71, 0.95 | 2.36, 1.90, 2.44 | 52.4, 51.7, 54.9 | 33, 26, 19 |
 
+## After the later bug fixes
+
+f913653b against 0.4.0, alternately, with seeds 1 to 3, 0 violations and valid timing. It has [the merging of pushes](heaviest-loads.md#peer_push), and the probes for silent skips before they were narrowed. The withheld time is that of the whole case, with its setup and check.
+
+| Case | Version | Lists p50, s | Lists p99, s | All p99, s | Database's CPU, s | Nodes' CPU, s | Devices' CPU, s | Writes/s | Withheld CPU, s |
+|---|---|---|---|---|---|---|---|---|---|
+| S1 | 0.4.0 | 0.99, 0.30, 0.40 | 1.80, 0.50, 0.73 | 2.19, 1.24, 1.58 | 47.8, 39.2, 45.8 | 36.3, 34.8, 40.0 | 71.8, 66.6, 77.2 | 16,303; 17,700; 17,565 | 10, 8, 36 |
+| S1 | f913653b | 0.58, 0.58, 0.45 | 1.13, 1.16, 0.81 | 1.94, 1.85, 1.45 | 48.6, 49.0, 47.0 | 33.5, 34.9, 34.3 | 70.4, 71.7, 72.0 | 17,386; 17,213; 18,381 | 15, 3, 1 |
+| S8 | f913653b | 0.78, 0.76, 1.31 | 2.03, 3.18, 3.42 | 2.19, 3.36, 3.60 | 56.3, 58.5, 62.0 | 36.5, 36.2, 38.4 | 77.4, 79.1, 85.4 | 15,199; 13,586; 13,084 | 1, 2, 27 |
+| `peer_push` | 0.4.0 | 0.86, 0.88, 0.79 | 1.38, 1.50, 1.28 | | 4.37, 5.02, 4.09 | 1.48, 1.58, 1.29 | 2.38, 2.60, 2.27 | 36,064; 33,380; 39,145 | 98, 2, 1 |
+| `peer_push` | f913653b | 0.92, 1.07, 0.99 | 1.47, 1.67, 1.53 | | 4.53, 4.98, 4.84 | 1.33, 1.61, 1.47 | 2.77, 3.37, 2.94 | 33,883; 29,673; 32,650 | 3, 20, 36 |
+
+S1's median is 1.13 s against 0.73, within 0.4.0's range, and its database uses 6% more CPU. Its freshness was 0.24, 0.40 and 0.31 s, by a metric that has changed since 0.4.0.
+S8 is 1.8, 2.7 and 4.2 times S1. It is slower than in the runs above, with 56 to 62 s of the database's CPU against 47 to 57. That was not profiled. `peer_push` is 9% below 0.4.0 by the medians.
+
 ## The loss in `peer_push`
 
 The median is 28,383 writes/s against 0.4.0's 34,791, or **18% lower**, and the ranges do not overlap. The database needs 108 to 125 us per write against 92 to 100. By the medians, the node needs 20% more CPU and the devices 30% more.

@@ -4,7 +4,7 @@ Found by reading, by a model. `data ->> reverse(:key)::text = :auth_team` was no
 
 ## Cause
 
-Such a catalog lacks its annotations, so the check infers them from what the earlier rules refuse. Those shared today's test of a constant, so it inferred an exemption.
+Such a catalog lacks its annotations, so the check infers them from what the earlier rules refuse. Those shared the present test of a constant, so it inferred an exemption.
 
 ## Fix
 
